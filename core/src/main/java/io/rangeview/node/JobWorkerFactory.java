@@ -1,8 +1,5 @@
 package io.rangeview.node;
 
-import java.util.stream.IntStream;
-import io.rangeview.storage.Store;
-import io.rangeview.repair.FileScrub;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.backup.ArchiveWorker;
@@ -17,6 +14,7 @@ import io.rangeview.rebuild.DeferringBuildWorker;
 import io.rangeview.rebuild.RebuildSizeEstimator;
 import io.rangeview.repair.BaseRepairPhase;
 import io.rangeview.repair.BaseScrubber;
+import io.rangeview.repair.FileScrub;
 import io.rangeview.repair.RepairFindings;
 import io.rangeview.repair.RepairPhase;
 import io.rangeview.repair.RepairWorker;
@@ -27,7 +25,9 @@ import io.rangeview.repair.ViewScrubber;
 import io.rangeview.repair.digest.DigestFetcher;
 import io.rangeview.runtime.ShardCalls;
 import io.rangeview.runtime.WorkerPool;
+import io.rangeview.storage.Store;
 import io.rangeview.view.subscriber.ViewHost;
+import java.util.stream.IntStream;
 
 /** Wires the worker of a job's current phase, on shard 0. */
 record JobWorkerFactory(
@@ -64,14 +64,21 @@ record JobWorkerFactory(
         RepairPhase phase = job.phase() == 0
                 ? new BaseRepairPhase(nodeId, shard::getMetadata, scrubbers, digests, job.specification(), findings)
                 : new ViewRepairPhase(nodeId, shard::getMetadata, createViewScrubber(), views, job, findings, cpuCount);
-        return new RepairWorker(shard.getRuntime(), job, phase, createFileScrub(job), findings, shard.getMetadata(), cpuCount);
+        return new RepairWorker(
+                shard.getRuntime(), job, phase, createFileScrub(job), findings, shard.getMetadata(), cpuCount);
     }
 
     /** A repair of some ranges does not read the files of all. */
     private FileScrub createFileScrub(Job job) {
-        Store store = job.phase() == 0 ? backupEnvironment.baseStore() : shared.viewStorage().getStore();
-        boolean hasAllRanges = IntStream.range(0, shard.getMetadata().identity().rangeCount()).allMatch(job.specification()::containsRange);
-        return new FileScrub(shard.getRuntime().backgroundWorkers(), new ScrubPacer(shard.getMaintenanceBudget(), shard.getFaults()), hasAllRanges ? store.openFileCheck() : null);
+        Store store = job.phase() == 0
+                ? backupEnvironment.baseStore()
+                : shared.viewStorage().getStore();
+        boolean hasAllRanges = IntStream.range(0, shard.getMetadata().identity().rangeCount())
+                .allMatch(job.specification()::containsRange);
+        return new FileScrub(
+                shard.getRuntime().backgroundWorkers(),
+                new ScrubPacer(shard.getMaintenanceBudget(), shard.getFaults()),
+                hasAllRanges ? store.openFileCheck() : null);
     }
 
     private ViewScrubber createViewScrubber() {

@@ -83,7 +83,12 @@ public final class RepairWorker implements JobWorker {
         // The last unit is reported only together with the files.
         long maxReportedCount = Math.max(0, unitIds.size() - (fileScrub.isFinished() ? 0 : 1));
         Runnable report = () -> callback.accept(findings.createProgress(
-                job.phase(), unitIds.stream().filter(durableUnitIds::contains).limit(maxReportedCount).toList(), unitIds.size()));
+                job.phase(),
+                unitIds.stream()
+                        .filter(durableUnitIds::contains)
+                        .limit(maxReportedCount)
+                        .toList(),
+                unitIds.size()));
         boolean isCheckpointDue = finishedUnitIds.size() == unitIds.size()
                 || runtime.getNowNanos() - lastCheckpointNanos >= CHECKPOINT_INTERVAL_NANOS;
         if (durableUnitIds.size() == finishedUnitIds.size() || !isCheckpointDue) {

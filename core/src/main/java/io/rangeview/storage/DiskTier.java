@@ -1,9 +1,9 @@
 package io.rangeview.storage;
 
-import java.util.function.LongSupplier;
-import java.util.List;
 import io.rangeview.schema.KeyRange;
+import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
 /**
  * The durable records of a store, below its memory layer. It changes only by checkpoints, bulk writes and installed files, and each of

@@ -245,8 +245,8 @@ final class NodeInstance {
                         diskMeter.getReservations(),
                         () -> readMemberPosition(identity.nodeId()),
                         stopSignal::isDone);
-        NodeStorage storage = addResource(NodeStorage.startOpening(
-                directory, configuration.memory(), configuration.rangeStoreMinBytes(), diskMeter.getReservations()));
+        NodeStorage storage =
+                addResource(NodeStorage.startOpening(directory, configuration, diskMeter.getReservations()));
         NodeSecurity security = configuration.requiresCredentials() ? createSecurity() : null;
         NettyRuntime runtime = new NettyRuntime(
                 identity.nodeId(),
@@ -266,9 +266,9 @@ final class NodeInstance {
                         directory,
                         diskMeter.getReservations(),
                         new VersionSupport(featureVersions, version -> {
- versionFile.raiseVersion(version);
- storage.setRequiredVersion(version);
- }))
+                            versionFile.raiseVersion(version);
+                            storage.setRequiredVersion(version);
+                        }))
                 .createEnvironment(
                         identity,
                         origin,

@@ -2,6 +2,7 @@ package io.rangeview.server;
 
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.server.config.MemoryBudget;
+import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.server.directory.DataDirectory;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.log.RaftLogOptions;
@@ -24,9 +25,8 @@ final class NodeStorage implements AutoCloseable {
         this.stores = stores;
     }
 
-    static NodeStorage startOpening(
-            DataDirectory directory, MemoryBudget memory, long rangeStoreMinBytes, DiskReservations disk) {
-        long storeBytes = memory.getStoreBytes();
+    static NodeStorage startOpening(DataDirectory directory, NodeConfiguration configuration, DiskReservations disk) {
+        long storeBytes = configuration.memory().getStoreBytes();
         RaftLogOptions logOptions = RaftLogOptions.forStoreMemory(storeBytes);
         SyncMeter syncMeter = new SyncMeter();
         return new NodeStorage(
@@ -34,7 +34,7 @@ final class NodeStorage implements AutoCloseable {
                         () -> SegmentedRaftLog.open(directory.getLogDirectory(), logOptions, syncMeter::recordSync),
                         createExecutor("open-log")),
                 CompletableFuture.supplyAsync(
-                        () -> openStores(directory, memory, rangeStoreMinBytes, disk), createExecutor("open-stores")),
+                        () -> openStores(directory, configuration, disk), createExecutor("open-stores")),
                 syncMeter);
     }
 
@@ -88,13 +88,15 @@ final class NodeStorage implements AutoCloseable {
     }
 
     private static RocksStores openStores(
-            DataDirectory directory, MemoryBudget memory, long rangeStoreMinBytes, DiskReservations disk) {
+            DataDirectory directory, NodeConfiguration configuration, DiskReservations disk) {
+        MemoryBudget memory = configuration.memory();
         RocksStores stores = RocksStores.open(
                 directory.getPath(),
                 memory.getStoreBytes(),
                 memory.extraRowCacheBytes(),
                 memory.getExtraViewCacheBytes(),
-                rangeStoreMinBytes,
+                configuration.rangeStoreMinBytes(),
+                configuration.requestsTablets(),
                 disk);
         stores.setMaxResidentBytes(memory.getCacheGrowthLimitBytes());
         return stores;

@@ -1,7 +1,5 @@
 package io.rangeview.storage.blob;
 
-import java.util.ArrayList;
-import io.rangeview.storage.rocks.TableFileChecks;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteReader;
@@ -17,11 +15,13 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSink;
 import io.rangeview.storage.rocks.FlushPacer;
 import io.rangeview.storage.rocks.RocksStore;
+import io.rangeview.storage.rocks.TableFileChecks;
 import io.rangeview.storage.rocks.TableFileWriter;
 import io.rangeview.storage.space.DiskLevel;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

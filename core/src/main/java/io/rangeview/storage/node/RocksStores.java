@@ -1,9 +1,9 @@
 package io.rangeview.storage.node;
 
-import io.rangeview.storage.tier.TabletTiers;
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.runtime.ThreadGroupPriority;
 import io.rangeview.runtime.ThreadPriority;
+import io.rangeview.storage.RowSalvage;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreStatistics;
@@ -14,10 +14,12 @@ import io.rangeview.storage.resident.ResidentStore.WriteVolume;
 import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.space.DiskReservations;
 import io.rangeview.storage.tier.RocksTiers;
+import io.rangeview.storage.tier.TabletTiers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +70,7 @@ public final class RocksStores implements AutoCloseable {
                         ResidentStoreFactory.BASE_THREAD_NAME,
                         ResidentStoreFactory.VIEW_THREAD_NAME,
                         RocksOptions.FLUSH_THREAD_NAME,
- TabletTiers.MERGE_THREAD_NAME),
+                        TabletTiers.MERGE_THREAD_NAME),
                 ThreadPriority.BACKGROUND);
         disk.addStore(baseStore);
         disk.addStore(viewStore);
@@ -85,6 +87,7 @@ public final class RocksStores implements AutoCloseable {
                 0,
                 0,
                 DEFAULT_MIN_RANGE_BYTES,
+                false,
                 DiskReservations.createBlocking(dataDirectory));
     }
 
@@ -96,6 +99,7 @@ public final class RocksStores implements AutoCloseable {
      * @param extraRowCacheBytes is added to the base store's pages
      * @param extraViewCacheBytes is added to the view store's pages; at most a quarter of {@code memoryBytes}
      * @param minRangeBytes the size from which a base range gets a store of its own
+     * @param requestsTablets whether a store without rows gets tablets, once {@link #setRequiredVersion} allows that
      * @param disk gets both stores
      * @throws CorruptionException if a file is missing or damaged
      */
@@ -105,6 +109,7 @@ public final class RocksStores implements AutoCloseable {
             long extraRowCacheBytes,
             long extraViewCacheBytes,
             long minRangeBytes,
+            boolean requestsTablets,
             DiskReservations disk) {
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new IllegalArgumentException(
@@ -124,8 +129,8 @@ public final class RocksStores implements AutoCloseable {
         var factory = new ResidentStoreFactory(dataDirectory, checkpointBytes, disk);
         return new RocksStores(
                 tiers,
-                factory.openBaseStore(tiers.openBaseTier(), minRowBytes, maxRowBytes),
-                factory.openViewStore(tiers.openViewTier(), viewCacheBytes),
+                factory.openBaseStore(tiers.openBaseTier(requestsTablets), minRowBytes, maxRowBytes),
+                factory.openViewStore(tiers.openViewTier(requestsTablets), viewCacheBytes),
                 factory,
                 disk);
     }
@@ -164,6 +169,11 @@ public final class RocksStores implements AutoCloseable {
     /** See {@link RocksTiers#setRequiredVersion}. */
     public void setRequiredVersion(int featureVersion) {
         tiers.setRequiredVersion(featureVersion);
+    }
+
+    /** See {@link RocksTiers#planSalvage}. */
+    public Optional<RowSalvage> planSalvage(Path storeDirectory, List<String> extentNames) {
+        return tiers.planSalvage(storeDirectory, extentNames);
     }
 
     public StoreStatistics getStatistics() {

@@ -1,6 +1,5 @@
 package io.rangeview.storage.resident;
 
-import io.rangeview.storage.FileCheck;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.runtime.ThreadPriority;
@@ -11,6 +10,7 @@ import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.DiskTier;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.FileCheck;
 import io.rangeview.storage.KeyBatch;
 import io.rangeview.storage.MaintenancePacer;
 import io.rangeview.storage.RangeBounds;

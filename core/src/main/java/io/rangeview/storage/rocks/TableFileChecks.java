@@ -16,7 +16,9 @@ public final class TableFileChecks {
 
     /** See {@link io.rangeview.storage.DiskTier#listFileChecks}. */
     public static List<LongSupplier> listChecks(RocksStore store) {
-        return listFiles(store).<LongSupplier>map(file -> () -> checkFile(store, file)).toList();
+        return listFiles(store)
+                .<LongSupplier>map(file -> () -> checkFile(store, file))
+                .toList();
     }
 
     static Path getPath(RocksStore store, SstFileMetaData file) {

@@ -10,10 +10,8 @@ import java.util.EnumSet;
 import java.util.List;
 import org.rocksdb.LRUCache;
 import org.rocksdb.LevelMetaData;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
-import org.rocksdb.SstFileReader;
 
 /** The table files of a store that nothing else has open. It opens although some are damaged or missing, and runs no compaction. */
 public final class TableFiles implements AutoCloseable {
@@ -37,7 +35,7 @@ public final class TableFiles implements AutoCloseable {
         /** Reads the whole file. */
         public boolean isIntact() {
             try {
- TableFileChecks.verifyChecksums(path);
+                TableFileChecks.verifyChecksums(path);
                 return true;
             } catch (RocksDBException _) {
                 return false;
@@ -65,12 +63,22 @@ public final class TableFiles implements AutoCloseable {
         return store;
     }
 
+    /** If so, the files have descriptors instead of rows, and none may be removed. */
+    public boolean hasTablets() {
+        return store.hasTablets();
+    }
+
     public List<TableFile> listFiles() {
         List<TableFile> files = new ArrayList<>();
         for (Family family : Family.values()) {
             for (LevelMetaData level : store.listLevels(family)) {
                 for (SstFileMetaData file : level.files()) {
-                    files.add(new TableFile(TableFileChecks.getPath(store, file), family, level.level(), file.smallestKey(), file.largestKey()));
+                    files.add(new TableFile(
+                            TableFileChecks.getPath(store, file),
+                            family,
+                            level.level(),
+                            file.smallestKey(),
+                            file.largestKey()));
                 }
             }
         }

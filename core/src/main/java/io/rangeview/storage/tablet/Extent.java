@@ -1,9 +1,12 @@
 package io.rangeview.storage.tablet;
 
-import io.rangeview.storage.io.BlockRead;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.io.BlockFile;
+import io.rangeview.storage.io.BlockRead;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A stored sequence of at least one record. The caller pins a version that has it. Thread-safe. */
@@ -28,7 +31,8 @@ final class Extent {
         return new CorruptionException("the block at offset " + (location.offset() + extentOffset) + " of "
                         + storeDirectory.resolve(ExtentFiles.getFileName(location.fileNumber()))
                         + " fails its checksum")
-                .confineToStore(storeDirectory);
+                .confineToStore(storeDirectory)
+                .confineToTableFiles(List.of(location.getName()));
     }
 
     ExtentLocation getLocation() {
@@ -71,7 +75,33 @@ final class Extent {
 
     /** The callback verifies the block. */
     void queueBlockRead(int blockIndex, BlockFile.ReadCallback callback) {
-        file.queueRead(location.offset() + getIndex().getBlockStart(blockIndex), getIndex().getBlockLength(blockIndex), callback);
+        file.queueRead(
+                location.offset() + getIndex().getBlockStart(blockIndex),
+                getIndex().getBlockLength(blockIndex),
+                callback);
+    }
+
+    /** Reads all blocks, and returns the parts of the extent's {@code keys} whose records are unreadable. */
+    List<KeyRange> listDamagedKeys(KeyRange keys) {
+        if (index == null) {
+            return List.of(keys);
+        }
+        byte[] bytes = new byte[location.dataBytes()];
+        readBytes(0, bytes, bytes.length);
+        return IntStream.range(0, index.getBlockCount())
+                .filter(block -> !location.hasValidChecksum(
+                        bytes, index.getBlockStart(block), index.getBlockLength(block), index.getBlockStart(block)))
+                .mapToObj(block -> index.getBlockKeys(block, keys))
+                .toList();
+    }
+
+    /** Reads the index again, which no scan does. */
+    void verifyStoredIndex() {
+        byte[] bytes = new byte[BlockFile.roundUpToPages(location.indexBytes())];
+        readBytes(location.dataBytes(), bytes, bytes.length);
+        if (!location.hasValidChecksum(bytes, 0, location.indexBytes(), location.dataBytes())) {
+            throw createChecksumFailure(location.dataBytes());
+        }
     }
 
     /** @throws CorruptionException unless {@code bytes} has that block of this extent at {@code arrayOffset} */

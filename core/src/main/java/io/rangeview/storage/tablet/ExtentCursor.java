@@ -1,11 +1,11 @@
 package io.rangeview.storage.tablet;
 
-import io.rangeview.storage.io.BlockRead;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.storage.CheckpointSource.RecordCursor;
 import io.rangeview.storage.Scan;
+import io.rangeview.storage.io.BlockRead;
 
-/** Iterates over the records of one extent in a scan. Unless it is given its blocks, it reads a window of several at a time. */
+/** Iterates over the records of one extent in a scan. Unless it is given its blocks, it reads a window of several at a time in a bulk scan. */
 final class ExtentCursor implements RecordCursor {
     static final int MAX_WINDOW_BYTES = 256 << 10;
 
@@ -53,6 +53,12 @@ final class ExtentCursor implements RecordCursor {
         windowStart = index.getBlockStart(firstBlock);
         windowEnd = windowStart + countScannedBytes();
         return extent.planRead(windowStart, windowEnd - windowStart, buffer, offset);
+    }
+
+    /** Returns this cursor, at its end. */
+    ExtentCursor skipAllRecords() {
+        nextBlock = -1;
+        return this;
     }
 
     /** Gives it all blocks of the extent. */
@@ -113,7 +119,10 @@ final class ExtentCursor implements RecordCursor {
         int farthestBlock = blockIndex;
         int length = index.getBlockLength(blockIndex);
         for (int next = blockIndex + step;
-                next >= firstBlock && next <= lastBlock && length + index.getBlockLength(next) <= MAX_WINDOW_BYTES;
+                next >= firstBlock
+                        && next <= lastBlock
+                        && scan.isBulkScan()
+                        && length + index.getBlockLength(next) <= MAX_WINDOW_BYTES;
                 next += step) {
             length += index.getBlockLength(next);
             farthestBlock = next;

@@ -1,20 +1,19 @@
 package io.rangeview.storage.tablet;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.rangeview.storage.io.BlockRead;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.io.BlockDirectory;
 import io.rangeview.storage.io.BlockFile;
+import io.rangeview.storage.io.BlockRead;
 import io.rangeview.storage.tablet.ExtentAllocator.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -81,14 +80,21 @@ final class ExtentFiles implements AutoCloseable {
     synchronized Map<ExtentLocation, Extent> openExtents(List<ExtentLocation> locations) {
         Map<ExtentLocation, Extent> extents = new HashMap<>();
         for (int start = 0; start < locations.size(); start += INDEXES_PER_BATCH) {
-            List<ExtentLocation> batch = locations.subList(start, Math.min(locations.size(), start + INDEXES_PER_BATCH));
+            List<ExtentLocation> batch =
+                    locations.subList(start, Math.min(locations.size(), start + INDEXES_PER_BATCH));
             List<BlockRead> reads = batch.stream().map(this::reserveExtent).toList();
             directory.readBlocks(reads);
             for (int index = 0; index < batch.size(); index++) {
                 ExtentLocation location = batch.get(index);
                 byte[] bytes = Arrays.copyOf(reads.get(index).output(), location.indexBytes());
                 boolean isIntact = location.hasValidChecksum(bytes, 0, bytes.length, location.dataBytes());
-                extents.put(location, new Extent(location, isIntact ? new ExtentIndex(bytes) : null, reads.get(index).file(), directory.getPath()));
+                extents.put(
+                        location,
+                        new Extent(
+                                location,
+                                isIntact ? new ExtentIndex(bytes) : null,
+                                reads.get(index).file(),
+                                directory.getPath()));
             }
         }
         return extents;
@@ -164,6 +170,17 @@ final class ExtentFiles implements AutoCloseable {
         }
     }
 
+    /** @throws CorruptionException if an open file has been deleted from the directory */
+    synchronized void checkFilesExist() {
+        Set<String> names = new HashSet<>(directory.listFiles());
+        for (int number = 0; number < files.size(); number++) {
+            if (!names.contains(getFileName(number))) {
+                throw new CorruptionException(directory.getPath().resolve(getFileName(number)) + " is missing")
+                        .confineToStore(directory.getPath());
+            }
+        }
+    }
+
     /** Never blocks. */
     long getDiskBytes() {
         return diskBytes.get();
@@ -186,7 +203,12 @@ final class ExtentFiles implements AutoCloseable {
                     .confineToStore(directory.getPath());
         }
         byte[] bytes = new byte[BlockFile.roundUpToPages(location.indexBytes())];
-        return new BlockRead(files.get(location.fileNumber()).blocks(), location.offset() + location.dataBytes(), bytes.length, bytes, 0);
+        return new BlockRead(
+                files.get(location.fileNumber()).blocks(),
+                location.offset() + location.dataBytes(),
+                bytes.length,
+                bytes,
+                0);
     }
 
     private Span allocateSpan(int byteCount) {

@@ -1,8 +1,8 @@
 package io.rangeview.storage.tablet;
 
-import io.rangeview.schema.KeyRange;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.KeyRange;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
@@ -53,9 +53,9 @@ final class ExtentIndex {
         entries.forEachInt(writer::writeInt);
         writer.writeRaw(separators.getArray(), 0, separators.getLength());
         if (hasFilter) {
-        byte[] filter = new byte[BloomFilter.computeByteCount(keyHashes.size())];
-        keyHashes.forEachLong(hash -> BloomFilter.addHash(filter, 0, filter.length, hash));
-        writer.writeRaw(filter);
+            byte[] filter = new byte[BloomFilter.computeByteCount(keyHashes.size())];
+            keyHashes.forEachLong(hash -> BloomFilter.addHash(filter, 0, filter.length, hash));
+            writer.writeRaw(filter);
         }
     }
 
@@ -82,7 +82,8 @@ final class ExtentIndex {
     }
 
     boolean mayContainHash(long keyHash) {
-        return filterOffset == bytes.length || BloomFilter.mayContainHash(bytes, filterOffset, bytes.length - filterOffset, keyHash);
+        return filterOffset == bytes.length
+                || BloomFilter.mayContainHash(bytes, filterOffset, bytes.length - filterOffset, keyHash);
     }
 
     /** Returns the only block that can have {@code key}. */
@@ -101,7 +102,8 @@ final class ExtentIndex {
         int lastBlock = findLastBlock(keys.end());
         if (isReversed) {
             int startBlock = lastBlock;
-            while (startBlock > firstBlock && getBlockStart(lastBlock + 1) - getBlockStart(startBlock - 1) <= maxBytes) {
+            while (startBlock > firstBlock
+                    && getBlockStart(lastBlock + 1) - getBlockStart(startBlock - 1) <= maxBytes) {
                 startBlock--;
             }
             return startBlock > firstBlock ? keys.withStart(copySeparator(startBlock)) : keys;
@@ -111,6 +113,13 @@ final class ExtentIndex {
             endBlock++;
         }
         return endBlock <= lastBlock ? keys.withEnd(copySeparator(endBlock)) : keys;
+    }
+
+    /** Returns the part of the extent's {@code keys} that one block covers. */
+    KeyRange getBlockKeys(int blockIndex, KeyRange keys) {
+        return new KeyRange(
+                blockIndex == 0 ? keys.start() : copySeparator(blockIndex),
+                blockIndex + 1 == blockCount ? keys.end() : copySeparator(blockIndex + 1));
     }
 
     private byte[] copySeparator(int blockIndex) {
@@ -124,7 +133,8 @@ final class ExtentIndex {
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
             int separatorStart = getSeparatorStart(middle);
-            if (Arrays.compareUnsigned(bytes, separatorStart, getSeparatorStart(middle + 1), key, 0, key.length) <= maxOrder) {
+            if (Arrays.compareUnsigned(bytes, separatorStart, getSeparatorStart(middle + 1), key, 0, key.length)
+                    <= maxOrder) {
                 low = middle;
             } else {
                 high = middle - 1;

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
  */
 record ExtentLocation(long id, int fileNumber, long offset, int dataBytes, int indexBytes) {
     static final int CHECKSUM_BYTES = Integer.BYTES;
+    static final String NAME_PREFIX = "extent-";
 
     static ExtentLocation readFrom(ByteReader reader) {
         return new ExtentLocation(
@@ -26,6 +27,11 @@ record ExtentLocation(long id, int fileNumber, long offset, int dataBytes, int i
                 .writeVarLong(offset)
                 .writeVarLong(dataBytes)
                 .writeVarLong(indexBytes);
+    }
+
+    /** Names the extent in a report of damage. */
+    String getName() {
+        return NAME_PREFIX + Long.toHexString(id);
     }
 
     int getByteCount() {

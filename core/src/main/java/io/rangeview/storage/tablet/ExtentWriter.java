@@ -1,13 +1,15 @@
 package io.rangeview.storage.tablet;
 
-import java.util.function.LongConsumer;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.io.BlockFile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class ExtentWriter {
     private final IntArrayList recordOffsets = new IntArrayList();
     private final LongArrayList keyHashes = new LongArrayList();
     private final List<Segment> extents = new ArrayList<>();
+    private final Set<Segment> adoptedExtents = new HashSet<>();
     private int blockBytes = BlockFile.PAGE_BYTES;
     private int maxExtentBytes = Integer.MAX_VALUE;
     private byte[] firstKey = {};
@@ -78,23 +81,37 @@ final class ExtentWriter {
         keyHashes.addLong(hasFilters ? BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength()) : 0);
     }
 
+    /** Continues with a stored extent, which {@link #discardExtents} does not free. */
+    void adoptExtent(Segment segment) {
+        endExtent();
+        extents.add(segment);
+        adoptedExtents.add(segment);
+    }
+
     /** Returns the extents since the last call, each with its first to last key. They are not synced, and the caller commits or frees them. */
     List<Segment> finishExtents() {
-        if (!recordOffsets.isEmpty()) {
-            endBlock();
-            writeExtent();
-        }
+        endExtent();
         List<Segment> result = List.copyOf(extents);
+        adoptedExtents.clear();
         extents.clear();
         return result;
     }
 
     /** Frees what {@link #finishExtents} would return. */
     void discardExtents() {
+        extents.removeAll(adoptedExtents);
+        adoptedExtents.clear();
         extents.forEach(segment -> files.freeExtent(segment.extent()));
         extents.clear();
         recordOffsets.clear();
         clearExtent();
+    }
+
+    private void endExtent() {
+        if (!recordOffsets.isEmpty()) {
+            endBlock();
+            writeExtent();
+        }
     }
 
     private boolean fitsBlock(int recordBytes) {

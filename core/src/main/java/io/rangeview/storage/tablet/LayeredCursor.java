@@ -1,15 +1,13 @@
 package io.rangeview.storage.tablet;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CheckpointSource.RecordCursor;
 import io.rangeview.storage.Scan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
 
 /**
  * Merges layers of records within one scan. The layers are added newest first, before the first {@link #next}. For each key it returns the

@@ -1,18 +1,18 @@
 package io.rangeview.storage.tablet;
 
-import java.util.ArrayList;
-import io.rangeview.storage.io.BlockDirectory;
-import io.rangeview.storage.io.BlockRead;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.storage.RowReadResult;
 import io.rangeview.storage.StorageException;
+import io.rangeview.storage.io.BlockDirectory;
 import io.rangeview.storage.io.BlockFile;
+import io.rangeview.storage.io.BlockRead;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The search for one key in a pinned set: in the unmerged runs, the delta extent and the main extent. One thread uses it at a time. */
+/** The search for one key in a pinned set: in the unmerged runs, the delta extents and the main extent. One thread uses it at a time. */
 final class RowLookup {
     private final byte[] key;
     private final long keyHash;
@@ -20,7 +20,7 @@ final class RowLookup {
     private final List<Run> runs;
     private final Block block = new Block();
 
-    /** Counts the runs, and then the two extents. */
+    /** Counts the runs, and then the extents. */
     private int nextLayer;
 
     private boolean isFinished;
@@ -43,7 +43,8 @@ final class RowLookup {
         List<RowLookup> waitingLookups = new ArrayList<>(lookups);
         waitingLookups.removeIf(RowLookup::searchIndexes);
         while (!waitingLookups.isEmpty()) {
-            List<BlockRead> reads = waitingLookups.stream().map(RowLookup::planRead).toList();
+            List<BlockRead> reads =
+                    waitingLookups.stream().map(RowLookup::planRead).toList();
             directory.readBlocks(reads);
             for (int index = 0; index < reads.size(); index++) {
                 waitingLookups.get(index).searchAwaitedBlock(reads.get(index).output());
@@ -108,7 +109,7 @@ final class RowLookup {
 
     private @Nullable Extent findNextExtent() {
         int layer = nextLayer++;
-        if (layer > runs.size() + 1
+        if (layer > runs.size() + tablet.deltas().size()
                 || (layer > 0 && layer <= runs.size() && runs.get(layer - 1).isInDeletedRange(key))) {
             isFinished = true;
             return null;
@@ -117,7 +118,7 @@ final class RowLookup {
             Segment segment = runs.get(layer).findSegment(key);
             return segment == null ? null : segment.extent();
         }
-        return layer == runs.size() ? tablet.delta() : tablet.main();
+        return layer < runs.size() + tablet.deltas().size() ? tablet.deltas().get(layer - runs.size()) : tablet.main();
     }
 
     private BlockRead planRead() {

@@ -24,7 +24,9 @@ record Run(long number, List<KeyRange> deletions, List<Segment> segments, KeyHea
     @Nullable
     Segment findSegment(byte[] key) {
         int index = heads.findIndex(key);
-        return index < segments.size() ? segments.get(index) : null;
+        Segment segment = index < segments.size() ? segments.get(index) : null;
+        // Otherwise its filter rejects a key before its first, with fewer cache misses.
+        return segment == null || segment.extent().hasIndex() || segment.keys().contains(key) ? segment : null;
     }
 
     boolean isInDeletedRange(byte[] key) {

@@ -1,6 +1,5 @@
 package io.rangeview.storage.tablet;
 
-import java.util.function.LongConsumer;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CheckpointSource;
 import io.rangeview.storage.Family;
@@ -8,6 +7,7 @@ import io.rangeview.storage.Scan;
 import io.rangeview.storage.io.BlockFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Writes the rows of a checkpoint as a run. Each run slows reads, so the new one absorbs the last ones if several are small. */
 final class RunWriter {
@@ -24,14 +24,9 @@ final class RunWriter {
 
     RunWriter(ExtentFiles files, TabletOptions options, LongConsumer pacer) {
         this.options = options;
-        this.writer = createSegmentWriter(files, options, pacer);
-    }
-
-    /** A read needs few rows of a segment, so it has the smallest blocks. */
-    static ExtentWriter createSegmentWriter(ExtentFiles files, TabletOptions options, LongConsumer pacer) {
-        var writer = new ExtentWriter(files, pacer);
+        this.writer = new ExtentWriter(files, pacer);
+        // A read needs few rows of a segment, so it has the smallest blocks.
         writer.setLayout(BlockFile.PAGE_BYTES, options.getSegmentBytes(), true);
-        return writer;
     }
 
     /** Returns about the most disk space that a checkpoint of {@code byteCount} takes, with its padding and the runs that it absorbs. */
@@ -56,7 +51,8 @@ final class RunWriter {
                     .keys()
                     .withEnd(tablets.get(endIndex - 1).keys().end());
             try (CheckpointSource.RecordCursor newRecords = source.openChangedRecords(Family.ROWS, keys)) {
-                var records = new LayeredCursor(new Scan(keys.start(), keys.end(), false, true), LayeredCursor.CursorOpener.STREAMING);
+                var records = new LayeredCursor(
+                        new Scan(keys.start(), keys.end(), false, true), LayeredCursor.CursorOpener.STREAMING);
                 records.addNewestLayer(newRecords, SortedRanges.listOverlapping(sourceDeletions, each -> each, keys));
                 set.getRuns().subList(0, runCount).forEach(records::addRun);
                 while (records.next()) {
@@ -77,13 +73,15 @@ final class RunWriter {
                         set.listUnmergedRuns(set.getTablets().get(tabletIndex)).size());
     }
 
+    /** Absorbing a run frees its segments, so it must have none that an uncommitted merge may have adopted. */
     private int countAbsorbedRuns(List<Run> runs) {
         long totalBytes = 0;
         int count = 0;
         for (Run run : runs) {
             long byteCount = run.byteCount();
             if ((count > 0 && byteCount > MAX_SIZE_RATIO * totalBytes)
-                    || totalBytes + byteCount > options.runBytes() / MAX_ABSORBED_DIVISOR) {
+                    || totalBytes + byteCount > options.runBytes() / MAX_ABSORBED_DIVISOR
+                    || run.segments().stream().anyMatch(options::isAdoptable)) {
                 break;
             }
             totalBytes += byteCount;

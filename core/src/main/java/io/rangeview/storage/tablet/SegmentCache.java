@@ -14,8 +14,12 @@ final class SegmentCache {
 
     /** Drops the segments that do not overlap {@code keys}. */
     void retainSegments(KeyRange keys) {
-        contentsBySegment.keySet().removeIf(segment -> segment.keys().intersect(keys).isEmpty());
-        byteCount = contentsBySegment.values().stream().mapToLong(content -> content.length).sum();
+        contentsBySegment
+                .keySet()
+                .removeIf(segment -> segment.keys().intersect(keys).isEmpty());
+        byteCount = contentsBySegment.values().stream()
+                .mapToLong(content -> content.length)
+                .sum();
     }
 
     void clearSegments() {

@@ -1,7 +1,7 @@
 package io.rangeview.storage.tablet;
 
 import io.rangeview.schema.KeyRange;
-import java.util.Objects;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -9,17 +9,12 @@ import org.jspecify.annotations.Nullable;
  * The rows of a key interval, as of one run.
  *
  * @param main has no deletions, and is null if it would be empty
- * @param delta the changes since {@code main} was written; null without {@code main}
+ * @param deltas the changes since {@code main} was written, newest first; none without {@code main}
  * @param deltaWrittenBytes the total size of all delta extents since then
  */
-record Tablet(
-        KeyRange keys,
-        long runNumber,
-        @Nullable Extent main,
-        @Nullable Extent delta,
-        long deltaWrittenBytes) {
+record Tablet(KeyRange keys, long runNumber, @Nullable Extent main, List<Extent> deltas, long deltaWrittenBytes) {
     static Tablet ofMainExtent(KeyRange keys, long runNumber, @Nullable Extent main) {
-        return new Tablet(keys, runNumber, main, null, 0);
+        return new Tablet(keys, runNumber, main, List.of(), 0);
     }
 
     boolean includesRun(Run run) {
@@ -31,7 +26,7 @@ record Tablet(
     }
 
     int getDeltaBytes() {
-        return delta == null ? 0 : delta.getByteCount();
+        return deltas.stream().mapToInt(Extent::getByteCount).sum();
     }
 
     /** Adds the extents as the oldest layers of {@code records}. */
@@ -41,6 +36,6 @@ record Tablet(
 
     /** The newest comes first. */
     Stream<Segment> listExtents() {
-        return Stream.of(delta, main).filter(Objects::nonNull).map(extent -> new Segment(keys, extent));
+        return Stream.concat(deltas.stream(), Stream.ofNullable(main)).map(extent -> new Segment(keys, extent));
     }
 }

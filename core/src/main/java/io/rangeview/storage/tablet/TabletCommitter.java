@@ -22,7 +22,6 @@ final class TabletCommitter {
 
     private final CommitTier wrappedTier;
     private final ExtentFiles files;
-    private final TabletOptions options;
     private final TabletVersions versions;
 
     /** Fair, so that checkpoints and merges take turns. */
@@ -38,10 +37,9 @@ final class TabletCommitter {
     /** What the descriptors say. It differs from the current set only until a new store's first commit. */
     private TabletSet storedSet;
 
-    TabletCommitter(CommitTier wrappedTier, ExtentFiles files, TabletOptions options, TabletSet storedSet) {
+    TabletCommitter(CommitTier wrappedTier, ExtentFiles files, TabletSet storedSet) {
         this.wrappedTier = wrappedTier;
         this.files = files;
-        this.options = options;
         this.versions = new TabletVersions(files);
         this.storedSet = storedSet;
         TabletSet set = storedSet.getTablets().isEmpty()
@@ -99,9 +97,9 @@ final class TabletCommitter {
     }
 
     /** Frees the removed extents that the last snapshots have left. */
-    void reclaimSpace() {
+    void reclaimSpace(long spareBytes) {
         versions.freeUnpinnedExtents();
-        files.releaseEmptyZones(2 * options.mergeBatchBytes());
+        files.releaseEmptyZones(spareBytes);
     }
 
     void recordFailure(RuntimeException exception) {

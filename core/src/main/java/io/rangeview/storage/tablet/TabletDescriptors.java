@@ -1,9 +1,5 @@
 package io.rangeview.storage.tablet;
 
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.Map;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
@@ -15,9 +11,13 @@ import io.rangeview.storage.StoreReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 0                          format version, last run number
- * 1, start key               a tablet: end key, run number, main extent, delta extent, bytes of delta extents written
+ * 1, start key               a tablet: end key, run number, main extent, delta extents, bytes of delta extents written
  * 2, run number, start key   a range deletion: end key
  * 3, run number, start key   a segment: end key, extent
  * </pre>
  */
 final class TabletDescriptors {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final byte[] PREFIX = {(byte) 0xFF, (byte) 0xFE};
     private static final int HEADER = 0;
     private static final int TABLET = 1;
@@ -57,7 +57,13 @@ final class TabletDescriptors {
         }
 
         Run createRun(Map<ExtentLocation, Extent> extents) {
-            return new Run(number, deletions, segments.entrySet().stream().map(entry -> new Segment(entry.getValue(), Objects.requireNonNull(extents.get(entry.getKey())))).toList());
+            return new Run(
+                    number,
+                    deletions,
+                    segments.entrySet().stream()
+                            .map(entry ->
+                                    new Segment(entry.getValue(), Objects.requireNonNull(extents.get(entry.getKey()))))
+                            .toList());
         }
     }
 
@@ -84,14 +90,22 @@ final class TabletDescriptors {
                 } else if (type == TABLET) {
                     tabletFactories.add(readTablet(readKeys(key, value), value, locations));
                 } else {
-                    runsByNumber.computeIfAbsent(key.readLong(), StoredRun::new).readPart(type, readKeys(key, value), value, locations);
+                    runsByNumber
+                            .computeIfAbsent(key.readLong(), StoredRun::new)
+                            .readPart(type, readKeys(key, value), value, locations);
                 }
             }
         }
         Map<ExtentLocation, Extent> extents = files.openExtents(locations);
-        List<Tablet> tablets = tabletFactories.stream().map(factory -> factory.apply(extents)).toList();
+        List<Tablet> tablets =
+                tabletFactories.stream().map(factory -> factory.apply(extents)).toList();
         checkCoverage(tablets, storeDirectory);
-        return new TabletSet(tablets, runsByNumber.descendingMap().values().stream().map(run -> run.createRun(extents)).toList(), lastRunNumber);
+        return new TabletSet(
+                tablets,
+                runsByNumber.descendingMap().values().stream()
+                        .map(run -> run.createRun(extents))
+                        .toList(),
+                lastRunNumber);
     }
 
     static Descriptor encodeHeader(long lastRunNumber) {
@@ -106,7 +120,7 @@ final class TabletDescriptors {
     static Descriptor encodeTablet(Tablet tablet) {
         ByteWriter value = new ByteWriter().writeBytes(tablet.keys().end()).writeVarLong(tablet.runNumber());
         writeExtent(tablet.main(), value);
-        writeExtent(tablet.delta(), value);
+        value.writeList(tablet.deltas(), (delta, writer) -> delta.getLocation().writeTo(writer));
         return new Descriptor(
                 startKey(TABLET).writeRaw(tablet.keys().start()).toByteArray(),
                 value.writeVarLong(tablet.deltaWrittenBytes()).toByteArray());
@@ -146,12 +160,19 @@ final class TabletDescriptors {
         return new KeyRange(key.readRaw(key.getRemaining()), value.readBytes());
     }
 
-    private static Function<Map<ExtentLocation, Extent>, Tablet> readTablet(KeyRange keys, ByteReader value, List<ExtentLocation> locations) {
+    private static Function<Map<ExtentLocation, Extent>, Tablet> readTablet(
+            KeyRange keys, ByteReader value, List<ExtentLocation> locations) {
         long runNumber = value.readVarLong();
         ExtentLocation main = readLocation(value, locations);
-        ExtentLocation delta = readLocation(value, locations);
+        List<ExtentLocation> deltas = value.readList(ExtentLocation::readFrom);
+        locations.addAll(deltas);
         long deltaWrittenBytes = value.readVarLong();
-        return extents -> new Tablet(keys, runNumber, extents.get(main), extents.get(delta), deltaWrittenBytes);
+        return extents -> new Tablet(
+                keys,
+                runNumber,
+                extents.get(main),
+                deltas.stream().map(extents::get).toList(),
+                deltaWrittenBytes);
     }
 
     private static void writeExtent(@Nullable Extent extent, ByteWriter value) {

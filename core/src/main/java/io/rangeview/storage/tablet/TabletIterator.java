@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * extents and runs are read together. So a page usually waits for the disk once. Each window is larger than the last.
  */
 final class TabletIterator implements StoreIterator {
-    /** The runs and the delta extent get a smaller window than the main extent. It matters only if they have most of the rows. */
+    /** The runs and the delta extents get a smaller window than the main extent. It matters only if they have most of the rows. */
     private static final int CHANGE_WINDOW_DIVISOR = 2;
 
     private static final byte[] NO_BUFFER = {};
@@ -108,7 +108,8 @@ final class TabletIterator implements StoreIterator {
         cursors.clear();
         records = set.openUnmergedRecords(tablet, window, this::openCursor);
         tablet.addExtentsTo(records);
-        int byteCount = cursors.stream().mapToInt(ExtentCursor::countScannedBytes).sum();
+        int byteCount =
+                cursors.stream().mapToInt(ExtentCursor::countScannedBytes).sum();
         if (buffer.length < byteCount) {
             files.getWindowBuffers().releaseBuffer(buffer);
             buffer = files.getWindowBuffers().acquireBuffer(byteCount);
@@ -135,7 +136,9 @@ final class TabletIterator implements StoreIterator {
     private Scan selectWindow(TabletSet set, Tablet tablet) {
         KeyRange keys = tablet.keys().intersect(new KeyRange(remainingScan.start(), remainingScan.end()));
         keys = limitWindow(keys, tablet.main(), windowBytes);
-        keys = limitWindow(keys, tablet.delta(), windowBytes / CHANGE_WINDOW_DIVISOR);
+        for (Extent delta : tablet.deltas()) {
+            keys = limitWindow(keys, delta, windowBytes / CHANGE_WINDOW_DIVISOR);
+        }
         for (Run run : set.listUnmergedRuns(tablet)) {
             List<Segment> segments = run.listSegments(keys);
             segments = remainingScan.isReversed() ? segments.reversed() : segments;
@@ -153,6 +156,8 @@ final class TabletIterator implements StoreIterator {
     }
 
     private KeyRange limitWindow(KeyRange keys, @Nullable Extent extent, int maxBytes) {
-        return extent == null ? keys : extent.getIndex().limitKeys(keys, remainingScan.isReversed(), maxBytes);
+        return extent == null || !extent.hasIndex()
+                ? keys
+                : extent.getIndex().limitKeys(keys, remainingScan.isReversed(), maxBytes);
     }
 }

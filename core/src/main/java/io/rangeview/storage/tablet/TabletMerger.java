@@ -1,6 +1,5 @@
 package io.rangeview.storage.tablet;
 
-import java.util.function.LongConsumer;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.StorageException;
@@ -15,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +52,12 @@ final class TabletMerger {
     private long searchedRunNumber;
 
     /** A task of {@code executor} runs one step, which blocks on the disk. */
-    TabletMerger(TabletCommitter committer, ExtentFiles files, TabletOptions options, Executor executor, LongConsumer pacer) {
+    TabletMerger(
+            TabletCommitter committer,
+            ExtentFiles files,
+            TabletOptions options,
+            Executor executor,
+            LongConsumer pacer) {
         this.committer = committer;
         this.options = options;
         this.executor = executor;
@@ -155,7 +160,10 @@ final class TabletMerger {
             for (Tablet tablet : tablets) {
                 uncommittedTabletsByStart.put(tablet.keys().start(), tablet);
                 uncommittedBytes += BlockFile.PAGE_BYTES
-                        + (tablet.delta() == null ? tablet.getMainBytes() : tablet.getDeltaBytes());
+                        + tablet.listExtents()
+                                .limit(1)
+                                .mapToInt(newest -> newest.extent().getByteCount())
+                                .sum();
             }
             nextKey = isInTurn ? tablets.getLast().keys().end() : nextKey;
             return true;

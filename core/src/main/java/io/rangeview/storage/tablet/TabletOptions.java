@@ -65,6 +65,16 @@ public record TabletOptions(
                 runBytes);
     }
 
+    /** Returns the free space that the files keep, for the next checkpoints and merges. Returning space blocks all reads of its file. */
+    long computeSpareBytes(TabletSet set) {
+        return 2 * mergeBatchBytes + Math.min(runBytes, set.getMainBytes() / MAX_RUN_DIVISOR);
+    }
+
+    /** Returns whether a merge may take {@code segment} as a main extent. */
+    boolean isAdoptable(Segment segment) {
+        return segment.extent().getByteCount() >= tabletBytes / 2;
+    }
+
     long getMaxRunBytes() {
         return 2 * runBytes;
     }

@@ -4,12 +4,21 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.io.BlockFile;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Brings one tablet up to date with the runs of a pinned set. It may split the tablet, or join it with the next ones. */
 final class TabletRewrite {
-    /** A delta extent stays below this fraction of the main one, which bounds the space and what a page reads. */
+    /** The delta extents stay below this fraction of the main one, which bounds the space and what a page reads. */
     private static final int MAX_DELTA_DIVISOR = 3;
+
+    /** More delta extents are rewritten less often, and each costs a page one more block. */
+    private static final int MAX_DELTA_COUNT = 4;
+
+    /** A new delta extent takes in an older one of up to this multiple of its own size. */
+    private static final int MAX_ABSORBED_RATIO = 2;
 
     private static final int MAX_DELETION_DIVISOR = 4;
 
@@ -45,16 +54,17 @@ final class TabletRewrite {
     List<Tablet> rewriteTablet(int index, int endIndex) {
         Tablet tablet = set.getTablets().get(index);
         segments.retainSegments(tablet.keys());
-        LayeredCursor changes = openUnmergedRecords(tablet);
+        LayeredCursor changes = openUnmergedRecords(tablet, createScan(tablet));
         Extent main = tablet.main();
         if (main != null && changes.listRangeDeletions().isEmpty()) {
             ChangeSize size = measureChanges(changes, main.getByteCount() / MAX_DELTA_DIVISOR);
             if (size.byteCount() == 0) {
                 return List.of(new Tablet(
-                        tablet.keys(), set.getLastRunNumber(), main, tablet.delta(), tablet.deltaWrittenBytes()));
+                        tablet.keys(), set.getLastRunNumber(), main, tablet.deltas(), tablet.deltaWrittenBytes()));
             }
-            if (fitsDelta(tablet, main, size)) {
-                return List.of(writeDelta(tablet));
+            List<Extent> absorbedDeltas = selectAbsorbedDeltas(tablet, size.byteCount());
+            if (fitsDelta(tablet, main, size, absorbedDeltas)) {
+                return List.of(writeDelta(tablet, absorbedDeltas));
             }
         }
         return writeMainExtents(selectJoinedTablets(index, endIndex));
@@ -64,8 +74,19 @@ final class TabletRewrite {
         return new Scan(tablet.keys().start(), tablet.keys().end(), false, true);
     }
 
-    private LayeredCursor openUnmergedRecords(Tablet tablet) {
-        return set.openUnmergedRecords(tablet, createScan(tablet), (segment, scan) -> segment.keys().equals(tablet.keys()) ? new ExtentCursor(segment.extent(), scan) : segments.openCursor(segment, scan));
+    private LayeredCursor openUnmergedRecords(Tablet tablet, Scan scan) {
+        return set.openUnmergedRecords(tablet, scan, (segment, part) -> openCursor(tablet, segment, part));
+    }
+
+    /** The tablet's own extents, and the segments within it, are read only for it. */
+    private ExtentCursor openCursor(Tablet tablet, Segment segment, Scan scan) {
+        return isWithin(segment, tablet)
+                ? new ExtentCursor(segment.extent(), scan)
+                : segments.openCursor(segment, scan);
+    }
+
+    private static boolean isWithin(Segment segment, Tablet tablet) {
+        return segment.keys().intersect(tablet.keys()).equals(segment.keys());
     }
 
     /** Stops above {@code maxBytes}. */
@@ -81,21 +102,35 @@ final class TabletRewrite {
         return new ChangeSize(byteCount, deletionCount);
     }
 
+    /** Returns the newest delta extents, which the next one replaces. */
+    private static List<Extent> selectAbsorbedDeltas(Tablet tablet, long changedBytes) {
+        List<Extent> deltas = tablet.deltas();
+        long byteCount = changedBytes;
+        int count = 0;
+        while (deltas.size() >= MAX_DELTA_COUNT
+                && count < deltas.size()
+                && (count == 0 || deltas.get(count).getByteCount() <= MAX_ABSORBED_RATIO * byteCount)) {
+            byteCount += deltas.get(count++).getByteCount();
+        }
+        return deltas.subList(0, count);
+    }
+
     /** The fewest bytes are written if the main extent is rewritten once the delta extents have cost as much as that. */
-    private static boolean fitsDelta(Tablet tablet, Extent main, ChangeSize changes) {
-        long deltaBytes = tablet.getDeltaBytes() + changes.byteCount();
+    private static boolean fitsDelta(Tablet tablet, Extent main, ChangeSize changes, List<Extent> absorbedDeltas) {
+        long writtenBytes = changes.byteCount()
+                + absorbedDeltas.stream().mapToLong(Extent::getByteCount).sum();
         int deletionCount = changes.deletionCount()
-                + (tablet.delta() == null ? 0 : tablet.delta().getIndex().getDeletionCount());
-        return deltaBytes <= main.getByteCount() / MAX_DELTA_DIVISOR
-                && tablet.deltaWrittenBytes() + deltaBytes <= main.getByteCount()
+                + tablet.deltas().stream()
+                        .mapToInt(delta -> delta.getIndex().getDeletionCount())
+                        .sum();
+        return tablet.getDeltaBytes() + changes.byteCount() <= main.getByteCount() / MAX_DELTA_DIVISOR
+                && tablet.deltaWrittenBytes() + writtenBytes <= main.getByteCount()
                 && deletionCount <= main.getIndex().getRecordCount() / MAX_DELETION_DIVISOR;
     }
 
-    private Tablet writeDelta(Tablet tablet) {
-        LayeredCursor records = openUnmergedRecords(tablet);
-        if (tablet.delta() != null) {
- records.addExtent(new Segment(tablet.keys(), tablet.delta()));
-}
+    private Tablet writeDelta(Tablet tablet, List<Extent> absorbedDeltas) {
+        LayeredCursor records = openUnmergedRecords(tablet, createScan(tablet));
+        absorbedDeltas.forEach(delta -> records.addExtent(new Segment(tablet.keys(), delta)));
         // A page has few of these records, and its first read should cover them wherever they start.
         writer.setLayout(BlockFile.PAGE_BYTES, Integer.MAX_VALUE, true);
         while (records.next()) {
@@ -106,7 +141,8 @@ final class TabletRewrite {
                 tablet.keys(),
                 set.getLastRunNumber(),
                 tablet.main(),
-                delta,
+                Stream.concat(Stream.of(delta), tablet.deltas().stream().skip(absorbedDeltas.size()))
+                        .toList(),
                 tablet.deltaWrittenBytes() + delta.getByteCount());
     }
 
@@ -135,15 +171,19 @@ final class TabletRewrite {
                 options.blockBytes(),
                 first.getMainBytes() > options.tabletBytes()
                         ? Math.min(options.tabletBytes(), (first.getMainBytes() + first.getDeltaBytes()) / 5 * 3)
-                        : options.tabletBytes() / 2 * 3, options.isReadByKey());
+                        : options.tabletBytes() / 2 * 3,
+                options.isReadByKey());
         for (Tablet tablet : tablets) {
-            LayeredCursor records = openUnmergedRecords(tablet);
- tablet.addExtentsTo(records);
-            while (records.next()) {
-                if (!records.isDeletion()) {
-                    writer.addRecord(records.getKey(), records.getValue());
-                }
+            Scan remainingScan = createScan(tablet);
+            for (Segment segment : listAdoptedSegments(tablet)) {
+                copyRows(
+                        tablet,
+                        remainingScan.withBounds(
+                                remainingScan.start(), segment.keys().start()));
+                writer.adoptExtent(segment);
+                remainingScan = remainingScan.withBounds(segment.keys().end(), remainingScan.end());
             }
+            copyRows(tablet, remainingScan);
         }
         List<Segment> extents = writer.finishExtents();
         KeyRange remainingKeys = first.keys().withEnd(tablets.getLast().keys().end());
@@ -161,5 +201,42 @@ final class TabletRewrite {
                 set.getLastRunNumber(),
                 extents.isEmpty() ? null : extents.getLast().extent()));
         return result;
+    }
+
+    private void copyRows(Tablet tablet, Scan scan) {
+        LayeredCursor records = openUnmergedRecords(tablet, scan);
+        tablet.addExtentsTo(records);
+        while (records.next()) {
+            if (!records.isDeletion()) {
+                writer.addRecord(records.getKey(), records.getValue());
+            }
+        }
+    }
+
+    /** Returns the segments that are the only content of their keys, ascending. So the rows of a bulk write are written once. */
+    private List<Segment> listAdoptedSegments(Tablet tablet) {
+        return set.listUnmergedRuns(tablet).stream()
+                .flatMap(run -> run.listSegments(tablet.keys()).stream())
+                .filter(segment -> options.isAdoptable(segment)
+                        && isWithin(segment, tablet)
+                        && segment.extent().hasIndex()
+                        && segment.extent().getIndex().getDeletionCount() == 0
+                        && isOnlyContent(segment, tablet))
+                .sorted(Comparator.comparing(segment -> segment.keys().start(), Arrays::compareUnsigned))
+                .toList();
+    }
+
+    private boolean isOnlyContent(Segment segment, Tablet tablet) {
+        var scan = new Scan(segment.keys().start(), segment.keys().end(), false, false);
+        List<KeyRange> visibleKeys = new ArrayList<>();
+        LayeredCursor otherRecords = set.openUnmergedRecords(tablet, scan, (layer, part) -> {
+            if (!layer.equals(segment)) {
+                return openCursor(tablet, layer, part);
+            }
+            visibleKeys.add(new KeyRange(part.start(), part.end()));
+            return new ExtentCursor(segment.extent(), part).skipAllRecords();
+        });
+        tablet.addExtentsTo(otherRecords);
+        return visibleKeys.equals(List.of(segment.keys())) && !otherRecords.next();
     }
 }

@@ -19,10 +19,16 @@ final class TabletSet {
 
     /** {@code tablets} ascend and cover {@link #getAllKeys}, and {@code runs} has the newest first. */
     TabletSet(List<Tablet> tablets, List<Run> runs, long lastRunNumber) {
-        this(tablets, new KeyHeads<>(tablets, Tablet::keys), tablets.stream().mapToLong(Tablet::getMainBytes).sum(), runs, lastRunNumber);
+        this(
+                tablets,
+                new KeyHeads<>(tablets, Tablet::keys),
+                tablets.stream().mapToLong(Tablet::getMainBytes).sum(),
+                runs,
+                lastRunNumber);
     }
 
-    private TabletSet(List<Tablet> tablets, KeyHeads<Tablet> heads, long mainBytes, List<Run> runs, long lastRunNumber) {
+    private TabletSet(
+            List<Tablet> tablets, KeyHeads<Tablet> heads, long mainBytes, List<Run> runs, long lastRunNumber) {
         this.tablets = tablets;
         this.heads = heads;
         this.mainBytes = mainBytes;
@@ -130,12 +136,19 @@ final class TabletSet {
         return new TabletSet(newTablets, newRuns, lastRunNumber);
     }
 
-    /** Estimates the size of the blocks that have {@code keys}. */
-    long estimateBytes(KeyRange keys) {
+    /** Returns the extents and segments that overlap {@code keys}, except those with a damaged index. */
+    Stream<Extent> listReadableExtents(KeyRange keys) {
         return Stream.concat(
                         listTablets(keys).stream().flatMap(Tablet::listExtents),
                         runs.stream().flatMap(run -> run.listSegments(keys).stream()))
-                .map(Segment::extent).filter(Extent::hasIndex).map(Extent::getIndex)
+                .map(Segment::extent)
+                .filter(Extent::hasIndex);
+    }
+
+    /** Estimates the size of the blocks that have {@code keys}. */
+    long estimateBytes(KeyRange keys) {
+        return listReadableExtents(keys)
+                .map(Extent::getIndex)
                 .mapToLong(index -> index.getBlockStart(index.findBlock(keys.end()) + 1)
                         - index.getBlockStart(index.findBlock(keys.start())))
                 .sum();

@@ -1,6 +1,5 @@
 package io.rangeview.storage.tablet;
 
-import io.rangeview.storage.SingleKeyIterator;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
@@ -9,6 +8,7 @@ import io.rangeview.storage.LargeCellScan;
 import io.rangeview.storage.ReferenceCounter;
 import io.rangeview.storage.RowReadResult;
 import io.rangeview.storage.Scan;
+import io.rangeview.storage.SingleKeyIterator;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.TierSnapshot;
 import java.util.ArrayList;
@@ -34,7 +34,9 @@ final class TabletSnapshot implements TierSnapshot {
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        return family == Family.ROWS ? new RowLookup(pin.getSet(), checkKey(key)).readValue() : wrapped.get(family, key);
+        return family == Family.ROWS
+                ? new RowLookup(pin.getSet(), checkKey(key)).readValue()
+                : wrapped.get(family, key);
     }
 
     @Override
@@ -51,12 +53,18 @@ final class TabletSnapshot implements TierSnapshot {
         if (!isBulkScan && keys.isSingleKey()) {
             return new SingleKeyIterator(start, get(family, start));
         }
-        return new TabletIterator(pin.addReference(), files, new Scan(keys.start(), keys.end(), isReversed, isBulkScan), files.getOptions().getFirstWindowBytes());
+        return new TabletIterator(
+                pin.addReference(),
+                files,
+                new Scan(keys.start(), keys.end(), isReversed, isBulkScan),
+                files.getOptions().getFirstWindowBytes());
     }
 
     @Override
     public List<byte @Nullable []> readRows(List<byte[]> keys) {
-        List<RowLookup> lookups = keys.stream().map(key -> new RowLookup(pin.getSet(), checkKey(key))).toList();
+        List<RowLookup> lookups = keys.stream()
+                .map(key -> new RowLookup(pin.getSet(), checkKey(key)))
+                .toList();
         RowLookup.readValues(lookups, files.getDirectory());
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
         lookups.forEach(lookup -> values.add(lookup.readValue()));
@@ -116,7 +124,7 @@ final class TabletSnapshot implements TierSnapshot {
                 pin.openNarrowedPin(rangesByFamily.getOrDefault(Family.ROWS, List.of())),
                 wrapped.openNarrowedSnapshot(rangesByFamily),
                 epoch,
-files);
+                files);
     }
 
     @Override

@@ -11,14 +11,18 @@ import io.rangeview.storage.DiskTier;
 import io.rangeview.storage.MaintenancePacer;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.RangeHandler;
+import io.rangeview.storage.RowSalvage;
 import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.io.BlockDirectory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Keeps the rows of one store in tablets, and its other families in a wrapped tier. It has no files for single ranges. See the package. */
@@ -36,6 +40,8 @@ public final class TabletTier implements DiskTier {
     /** Overwritten rows stay in the main extents until the delta extents reach this fraction of them. */
     private static final int MAX_OVERWRITTEN_DIVISOR = 3;
 
+    private static final int TABLETS_PER_CHECK = 64;
+
     private final CommitTier wrappedTier;
     private final TabletOptions options;
     private final ExtentFiles files;
@@ -43,6 +49,9 @@ public final class TabletTier implements DiskTier {
     private final TabletMerger merger;
     private final RunWriter runWriter;
     private final LongConsumer runPacer;
+
+    /** A store that is opened for its salvage merges nothing before that is written, because the damage would fail it. */
+    private volatile boolean mayMerge;
 
     /**
      * Opens or creates the tablets, and reads their indexes. Takes over {@code wrappedTier}, which has had no checkpoint since it was opened.
@@ -64,15 +73,35 @@ public final class TabletTier implements DiskTier {
         try (TierSnapshot descriptors = wrappedTier.getSnapshot()) {
             files.openFiles();
             this.committer = new TabletCommitter(
-                    wrappedTier, files, options, TabletDescriptors.readSet(descriptors, files, directory.getPath()));
+                    wrappedTier, files, TabletDescriptors.readSet(descriptors, files, directory.getPath()));
         } catch (RuntimeException exception) {
             files.close();
             wrappedTier.close();
             throw exception;
         }
-        this.merger = new TabletMerger(committer, files, options, mergeExecutor, byteCount -> pacer.waitForWrite(byteCount, true));
+        this.merger = new TabletMerger(
+                committer, files, options, mergeExecutor, byteCount -> pacer.waitForWrite(byteCount, true));
         this.runPacer = byteCount -> pacer.waitForWrite(byteCount, false);
- this.runWriter = new RunWriter(files, options, runPacer);
+        this.runWriter = new RunWriter(files, options, runPacer);
+    }
+
+    /** Returns whether one of {@link CorruptionException#getTableFileNames} is for {@link #planSalvage}. */
+    public static boolean isExtentName(String name) {
+        return name.startsWith(ExtentLocation.NAME_PREFIX);
+    }
+
+    /**
+     * Returns nothing if those extents are intact, or if their damage is too wide. No write may precede the result's.
+     *
+     * @throws CorruptionException if it meets further damage, or a read fails
+     */
+    public Optional<RowSalvage> planSalvage(List<String> extentNames) {
+        TabletVersions.Pin pin = committer.pinSet();
+        try {
+            return new DamageSearch(pin.getSet(), extentNames).planSalvage();
+        } finally {
+            pin.releaseReference();
+        }
     }
 
     @Override
@@ -84,6 +113,7 @@ public final class TabletTier implements DiskTier {
     public void writeCheckpoint(CheckpointSource source) {
         merger.mergeExcessRuns();
         committer.commitCheckpoint(source, set -> runWriter.addRun(set, source));
+        mayMerge = true;
         merger.scheduleStep();
     }
 
@@ -94,7 +124,8 @@ public final class TabletTier implements DiskTier {
 
     @Override
     public BulkWriter openBulkWriter(RangeBounds range, BulkWriteTarget target) {
-        return new TabletBulkWriter(wrappedTier.openBulkWriter(range, target), target, files, RunWriter.createSegmentWriter(files, options, runPacer), this::commitRun);
+        return new TabletBulkWriter(
+                wrappedTier.openBulkWriter(range, target), target, files, createBulkSegmentWriter(), this::commitRun);
     }
 
     @Override
@@ -106,8 +137,10 @@ public final class TabletTier implements DiskTier {
     @Override
     public void refreshStatistics() {
         wrappedTier.refreshStatistics();
-        committer.reclaimSpace();
-        merger.scheduleStep();
+        committer.reclaimSpace(wrappedTier.isDiskFull() ? 0 : options.computeSpareBytes(committer.getSet()));
+        if (mayMerge) {
+            merger.scheduleStep();
+        }
     }
 
     /** The newest run does not count, because the merger has until the next checkpoint to make up for it. */
@@ -163,6 +196,25 @@ public final class TabletTier implements DiskTier {
     }
 
     @Override
+    public List<LongSupplier> listFileChecks() {
+        List<LongSupplier> checks = new ArrayList<>(wrappedTier.listFileChecks());
+        checks.add(() -> {
+            files.checkFilesExist();
+            return 0;
+        });
+        List<Tablet> tablets = committer.getSet().getTablets();
+        for (int start = 0; start < tablets.size(); start += TABLETS_PER_CHECK) {
+            KeyRange keys = tablets.get(start)
+                    .keys()
+                    .withEnd(tablets.get(Math.min(start + TABLETS_PER_CHECK, tablets.size()) - 1)
+                            .keys()
+                            .end());
+            checks.add(() -> verifyIndexes(keys));
+        }
+        return checks;
+    }
+
+    @Override
     public void setRangeHandler(RangeHandler handler) {
         wrappedTier.setRangeHandler(handler);
     }
@@ -170,6 +222,7 @@ public final class TabletTier implements DiskTier {
     @Override
     public void startMaintenance(MaintenancePacer pacer) {
         wrappedTier.startMaintenance(pacer);
+        mayMerge = true;
     }
 
     @Override
@@ -187,6 +240,28 @@ public final class TabletTier implements DiskTier {
 
     TabletSet getSet() {
         return committer.getSet();
+    }
+
+    /** Its segments can become main extents. */
+    private ExtentWriter createBulkSegmentWriter() {
+        var writer = new ExtentWriter(files, runPacer);
+        writer.setLayout(options.blockBytes(), options.tabletBytes() / 4 * 3, true);
+        return writer;
+    }
+
+    /** A scan finds those that were damaged at the start, unless a salvage has hidden them. */
+    private long verifyIndexes(KeyRange keys) {
+        TabletVersions.Pin pin = committer.pinSet();
+        try {
+            List<Extent> extents = pin.getSet().listReadableExtents(keys).toList();
+            extents.forEach(Extent::verifyStoredIndex);
+            return extents.stream()
+                    .mapToLong(extent ->
+                            extent.getByteCount() - extent.getLocation().dataBytes())
+                    .sum();
+        } finally {
+            pin.releaseReference();
+        }
     }
 
     private void commitRun(List<Segment> segments) {

@@ -1,13 +1,14 @@
 /**
  * A {@link io.rangeview.storage.DiskTier} that keeps rows in one sorted level of its own files, so that a row takes one read and a page
- * few. No node uses it yet. Its classes start no thread. See journal/design/tablets.md.
+ * waits for the disk once. Its classes start no thread. See journal/design/tablets.md.
  *
- * <p>An <em>extent</em> is an immutable sequence of sorted records, in checksummed blocks. Its block index and Bloom filter stay in memory.
- * A <em>tablet</em> is a key interval with a main extent, and at most one delta extent of later changes. The tablets cover all keys.
+ * <p>An <em>extent</em> is an immutable sequence of sorted records, in checksummed blocks. Only its block index and Bloom filter stay in memory.
+ * A <em>tablet</em> is a key interval with a main extent, and a few delta extents of later changes. The tablets cover all keys.
  *
- * <p>A checkpoint or a bulk write adds a <em>run</em>: its range deletions, and its rows in extents that stay in memory too, the
- * <em>segments</em>. Runs are numbered, and a tablet has the number of the last run that it includes. A read takes the runs above that number,
- * newest first, and then the tablet. The merger moves through the tablets in key order and brings each up to date, so the runs shrink.
+ * <p>A checkpoint or a bulk write adds a <em>run</em>: its range deletions, and its rows in extents, the <em>segments</em>. Runs are numbered,
+ * and a tablet has the number of the last run that it includes. A read takes the runs above that number, newest first, and then the tablet.
+ * The merger moves through the tablets in key order and brings each up to date, so the runs shrink. It <em>adopts</em> a large segment as a
+ * main extent if nothing else has its keys.
  *
  * <p>A <em>commit</em> syncs the new extents, and then stores the changed descriptors of tablets and runs in the wrapped tier, atomically with a
  * checkpoint's other families. All bytes that no descriptor names are free space, so a restart only reads the descriptors and what they name.
@@ -21,6 +22,8 @@
  *   <li>A merged tablet has the number of the last run that its merge has read. A delta extent keeps its deletions, and only a merge of the main
  *       extent includes a range deletion ({@code TabletRewrite}).
  *   <li>A block's checksum includes its extent's random id and its offset, so a lost or misdirected write is an error ({@code ExtentLocation}).
+ *   <li>Only a merge removes a segment that may be adopted ({@code RunWriter}).
+ *   <li>Reads and merges open no block that a newer range deletion covers, so that a salvage can hide damage ({@code LayeredCursor}).
  * </ol>
  */
 @NullMarked

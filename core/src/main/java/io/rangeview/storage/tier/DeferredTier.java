@@ -12,7 +12,9 @@ import io.rangeview.storage.RangeHandler;
 import io.rangeview.storage.TierRange;
 import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.WriteSet;
+import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +105,11 @@ final class DeferredTier implements DiskTier {
     @Override
     public long estimateOverwriteBytes(KeyRange keys) {
         return tier.estimateOverwriteBytes(keys);
+    }
+
+    @Override
+    public List<LongSupplier> listFileChecks() {
+        return tier.listFileChecks();
     }
 
     @Override

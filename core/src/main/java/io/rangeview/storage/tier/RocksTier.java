@@ -1,7 +1,5 @@
 package io.rangeview.storage.tier;
 
-import io.rangeview.storage.StorageException;
-import java.util.function.LongSupplier;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.BulkWriteTarget;
@@ -15,6 +13,7 @@ import io.rangeview.storage.MaintenancePacer;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.RangeCheckpoint;
 import io.rangeview.storage.RangeHandler;
+import io.rangeview.storage.StorageException;
 import io.rangeview.storage.TierRange;
 import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.WriteSet;
@@ -29,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,7 +193,8 @@ public final class RocksTier implements CommitTier {
     public List<LongSupplier> listFileChecks() {
         return router.readRouted(
                 routing -> routing.listAllStores().stream()
-                        .flatMap(store -> store.listFileChecks().stream().<LongSupplier>map(check -> () -> runFileCheck(store, check)))
+                        .flatMap(store -> store.listFileChecks().stream()
+                                .<LongSupplier>map(check -> () -> runFileCheck(store, check)))
                         .toList(),
                 _ -> {});
     }

@@ -1,12 +1,12 @@
 package io.rangeview.storage.tier;
 
 import io.rangeview.codec.FeatureVersions;
-import io.rangeview.storage.tablet.TabletOptions;
-import io.rangeview.storage.DiskTier;
 import io.rangeview.runtime.DescriptorBudget;
 import io.rangeview.runtime.IdleScheduling;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.CorruptionException;
+import io.rangeview.storage.DiskTier;
+import io.rangeview.storage.RowSalvage;
 import io.rangeview.storage.StoreStatistics;
 import io.rangeview.storage.blob.BlobOptions;
 import io.rangeview.storage.blob.BlobStore;
@@ -21,9 +21,12 @@ import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.rocks.RocksStore;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.storage.space.DiskReservations;
+import io.rangeview.storage.tablet.TabletOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import org.rocksdb.Cache;
@@ -101,13 +104,13 @@ public final class RocksTiers implements AutoCloseable {
     }
 
     /** Returns the tier of the base store's records, which takes over {@link #getBaseTier}. Call it once. */
-    public DiskTier openBaseTier() {
-        return tablets.openTier(baseTier, TabletOptions.forBaseRows(checkpointBytes), TabletTiers.isRequested());
+    public DiskTier openBaseTier(boolean requestsTablets) {
+        return tablets.openTier(baseTier, TabletOptions.forBaseRows(checkpointBytes), requestsTablets);
     }
 
     /** As {@link #openBaseTier}. */
-    public DiskTier openViewTier() {
-        return tablets.openTier(viewTier, TabletOptions.forViewRows(checkpointBytes), TabletTiers.isRequested());
+    public DiskTier openViewTier(boolean requestsTablets) {
+        return tablets.openTier(viewTier, TabletOptions.forViewRows(checkpointBytes), requestsTablets);
     }
 
     /** Declares that the data directory durably refuses builds without {@code featureVersion}, so that new stores may have its format. */
@@ -115,6 +118,11 @@ public final class RocksTiers implements AutoCloseable {
         if (featureVersion >= FeatureVersions.DATA_PATH) {
             tablets.allowNewStores();
         }
+    }
+
+    /** See {@link io.rangeview.storage.tablet.TabletTier#planSalvage}. It returns nothing for a store without tablets. */
+    public Optional<RowSalvage> planSalvage(Path storeDirectory, List<String> extentNames) {
+        return tablets.findTier(storeDirectory).flatMap(tier -> tier.planSalvage(extentNames));
     }
 
     /** Tells the compactions how much of the disk they may take. Call it several times a second. */

@@ -11,13 +11,16 @@ import io.rangeview.storage.io.DirectDirectory;
 import io.rangeview.storage.rocks.RocksStore;
 import io.rangeview.storage.tablet.TabletOptions;
 import io.rangeview.storage.tablet.TabletTier;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,20 +34,12 @@ public final class TabletTiers implements AutoCloseable {
 
     private final TabletTier.WritePacer writePacer;
     private final List<ExecutorService> mergeThreads = new ArrayList<>();
+    private final Map<Path, TabletTier> tiersByDirectory = new HashMap<>();
     private volatile boolean allowsNewStores;
     private @Nullable BlockReader reader;
 
     TabletTiers(TabletTier.WritePacer writePacer) {
         this.writePacer = writePacer;
-    }
-
-    /**
-     * Returns whether the environment has {@code RANGEVIEW_DISK_TIER=tablets}, which gives new stores tablets. They lower the CPU time of reads
-     * and merges beyond memory. It is off because they have not been tested with power losses of real machines, and because such a store has
-     * no range stores. Turn it on only to measure or test it. See journal/design/tablets.md.
-     */
-    static boolean isRequested() {
-        return "tablets".equals(System.getenv("RANGEVIEW_DISK_TIER"));
     }
 
     /** Declares that no build without tablets will open the data directory again. */
@@ -69,6 +64,10 @@ public final class TabletTiers implements AutoCloseable {
             getDatabase(tier).markTablets();
             return openTablets(tier, options);
         });
+    }
+
+    synchronized Optional<TabletTier> findTier(Path storeDirectory) {
+        return Optional.ofNullable(tiersByDirectory.get(storeDirectory));
     }
 
     /** The tiers must be closed. */
@@ -100,12 +99,14 @@ public final class TabletTiers implements AutoCloseable {
                     task.run();
                 }));
         mergeThreads.add(mergeThread);
-        return new TabletTier(
+        var tablets = new TabletTier(
                 tier,
                 new DirectDirectory(getDatabase(tier).getDirectory(), reader),
                 options,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 mergeThread,
                 writePacer);
+        tiersByDirectory.put(getDatabase(tier).getDirectory(), tablets);
+        return tablets;
     }
 }

@@ -52,7 +52,8 @@ public final class RangeFixture implements AutoCloseable {
     }
 
     static RocksStores openStores(Path directory) {
-        return RocksStores.open(directory, 64 << 20, 0, 0, 256 << 10, DiskReservations.createBlocking(directory));
+        return RocksStores.open(
+                directory, 64 << 20, 0, 0, 256 << 10, false, DiskReservations.createBlocking(directory));
     }
 
     static RangeBounds getBounds(int range) {

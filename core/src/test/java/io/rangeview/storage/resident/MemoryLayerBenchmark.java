@@ -68,6 +68,7 @@ final class MemoryLayerBenchmark {
                 (long) values[1] << 20,
                 (long) values[2] << 20,
                 RocksStores.DEFAULT_MIN_RANGE_BYTES,
+                false,
                 DiskReservations.createBlocking(directory))) {
             var benchmark = new MemoryLayerBenchmark(stores, values[3], values[4]);
             benchmark.new Client(0).loadRows();

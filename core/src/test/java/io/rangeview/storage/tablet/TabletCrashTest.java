@@ -4,6 +4,7 @@ import static io.rangeview.storage.StoreModel.ALL_KEYS;
 import static io.rangeview.storage.tablet.TabletFixture.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.BulkWriteTarget;
 import io.rangeview.storage.BulkWriter;
@@ -69,7 +70,8 @@ final class TabletCrashTest {
         for (int step = 0; step < STEP_COUNT; step++) {
             runStep(step);
             fixture.runTasks(random.nextInt(3) == 0 ? 50 : random.nextInt(4));
-            hasSeenDelta |= fixture.tier.getSet().getTablets().stream().anyMatch(tablet -> tablet.delta() != null);
+            hasSeenDelta |= fixture.tier.getSet().getTablets().stream()
+                    .anyMatch(tablet -> !tablet.deltas().isEmpty());
             checkPowerLoss();
             checkSnapshots();
             if (chosenCrash != null) {
@@ -136,10 +138,15 @@ final class TabletCrashTest {
             }
         };
         try (BulkWriter writer = fixture.tier.openBulkWriter(RangeBounds.ALL_TOKENS, target)) {
-            for (int id = random.nextInt(KEY_COUNT); id < KEY_COUNT; id += random.nextInt(1, 4)) {
+            // Keys between two ids are new, so merges may adopt their segments.
+            int firstId = random.nextInt(KEY_COUNT);
+            boolean isNew = random.nextBoolean();
+            for (int id = isNew ? KEY_COUNT - 200 : firstId; id < KEY_COUNT; id += random.nextInt(1, 4)) {
+                byte[] key =
+                        isNew ? new ByteWriter().writeInt(firstId).writeInt(id).toByteArray() : encodeKey(id);
                 byte[] value = fixture.drawBytes(300);
-                writer.addRow(encodeKey(id), value);
-                rows.put(Family.ROWS, encodeKey(id), value);
+                writer.addRow(key, value);
+                rows.put(Family.ROWS, key, value);
                 fixture.runTasks(random.nextInt(50) == 0 ? 1 : 0);
             }
             if (random.nextInt(4) > 0) {

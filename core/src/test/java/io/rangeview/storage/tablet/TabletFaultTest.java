@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.rangeview.storage.Backlog;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.RowSalvage;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.TierSnapshot;
@@ -40,7 +41,8 @@ final class TabletFaultTest {
         fixture.writeRows(IntStream.range(0, ROW_COUNT));
         IntStream.range(0, 4).forEach(_ -> fixture.writeRows(fixture.random.ints(60, 0, ROW_COUNT)));
         assertThat(fixture.tier.getSet().getRuns()).isNotEmpty();
-        assertThat(fixture.tier.getSet().getTablets()).anyMatch(tablet -> tablet.delta() != null);
+        assertThat(fixture.tier.getSet().getTablets())
+                .anyMatch(tablet -> !tablet.deltas().isEmpty());
     }
 
     @Test
@@ -64,6 +66,59 @@ final class TabletFaultTest {
                         .isInstanceOf(CorruptionException.class);
             }
         }
+    }
+
+    @Test
+    void aSalvageHidesAnyDamagedBlockOrIndexAndKeepsOnlyCurrentRows() {
+        for (ExtentLocation location : listLocations()) {
+            for (int start : new int[] {0, location.dataBytes() / 2 / PAGE_BYTES * PAGE_BYTES, location.dataBytes()}) {
+                SimulatedBlockDirectory copy = fixture.directory.copyAfterPowerLoss(fixture.random);
+                openFile(copy, location).writeBytes(location.offset() + start, new byte[PAGE_BYTES], PAGE_BYTES);
+                var damaged = new TabletFixture(2, fixture.options);
+                damaged.restart(fixture.wrappedTier.reopenTier(), copy);
+                damaged.model.getRecords(Family.ROWS).putAll(fixture.model.getRecords(Family.ROWS));
+
+                damaged.tier.planSalvage(List.of(location.getName())).ifPresent(salvage -> {
+                    checkKeptRows(salvage);
+                    damaged.writeCheckpoint(salvage.writes());
+                });
+
+                damaged.assertLatestRecords();
+                damaged.writeRows(IntStream.range(0, ROW_COUNT / 2).map(id -> 2 * id));
+                damaged.tier.checkNoFailure();
+                damaged.assertLatestRecords();
+            }
+        }
+    }
+
+    @Test
+    void aSalvageOfAMainExtentLosesOneBlock() {
+        ExtentLocation location = getMainLocation(1);
+        copyPage(location, 0, location, 1);
+        Throwable failure = catchThrowable(fixture::assertLatestRecords);
+
+        RowSalvage salvage = fixture.tier
+                .planSalvage(((CorruptionException) failure).getTableFileNames())
+                .orElseThrow();
+
+        assertThat(keys.stream().filter(key -> salvage.lostKeys().getFirst().contains(key)))
+                .hasSizeBetween(1, 20);
+        assertThat(salvage.lostKeys()).hasSize(1);
+    }
+
+    @Test
+    void aFileCheckFindsADamagedIndexThatIsInMemory() {
+        fixture.tier
+                .listFileChecks()
+                .forEach(check -> assertThat(check.getAsLong()).isNotNegative());
+        ExtentLocation location = getMainLocation(1);
+        copyPage(location, 0, location, location.dataBytes() / PAGE_BYTES);
+        fixture.assertLatestRecords();
+
+        assertThatThrownBy(() -> fixture.tier.listFileChecks().stream()
+                        .mapToLong(check -> check.getAsLong())
+                        .sum())
+                .isInstanceOf(CorruptionException.class);
     }
 
     @Test
@@ -159,6 +214,15 @@ final class TabletFaultTest {
 
         assertThatThrownBy(() -> fixture.restart(wrappedTier, new SimulatedBlockDirectory(Runnable::run)))
                 .hasMessageContaining("has rows outside tablets");
+    }
+
+    private void checkKeptRows(RowSalvage salvage) {
+        for (WriteSet.Operation operation : salvage.writes().getOperations()) {
+            if (operation instanceof WriteSet.Put put) {
+                assertThat(put.value())
+                        .isEqualTo(fixture.model.getRecords(Family.ROWS).get(put.key()));
+            }
+        }
     }
 
     private void assertAllReadsFail(Class<? extends StorageException> type) {

@@ -1,8 +1,12 @@
 package io.rangeview.storage.tablet;
 
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.BulkWriteTarget;
+import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.MapCheckpoint;
+import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.StoreModel;
 import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.WriteSet;
@@ -10,6 +14,7 @@ import io.rangeview.storage.io.SimulatedBlockDirectory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /** Tablets on a simulated disk, with a model of their records. The caller's thread runs their merges. */
@@ -62,6 +67,34 @@ final class TabletFixture {
         ids.forEach(id -> writes.put(Family.ROWS, encodeKey(id), drawBytes(200)));
         writeCheckpoint(writes);
         runTasks(Integer.MAX_VALUE);
+    }
+
+    /** Commits rows of 200 bytes as a run of their own, and runs no merge. */
+    void writeInBulk(IntStream ids) {
+        BulkWriteTarget target = new BulkWriteTarget() {
+            @Override
+            public int getBulkWriteBytes() {
+                return 0;
+            }
+
+            @Override
+            public void commitRows(KeyRange keys, Runnable commit) {
+                commit.run();
+            }
+
+            @Override
+            public void writePlanned(LongFunction<WriteSet> planner) {
+                throw new AssertionError("all rows should be in the run");
+            }
+        };
+        try (BulkWriter writer = tier.openBulkWriter(RangeBounds.ALL_TOKENS, target)) {
+            ids.forEach(id -> {
+                byte[] value = drawBytes(200);
+                writer.addRow(encodeKey(id), value);
+                model.getRecords(Family.ROWS).put(encodeKey(id), value);
+            });
+            writer.commitWrites(new WriteSet());
+        }
     }
 
     void runTasks(int maxCount) {

@@ -67,6 +67,36 @@ final class TabletMergerTest {
     }
 
     @Test
+    void bulkRowsWithNewKeysAreWrittenOnce() {
+        fixture.writeRows(IntStream.concat(IntStream.range(0, 1000), IntStream.range(ROW_COUNT, ROW_COUNT + 1000)));
+        fixture.writeInBulk(IntStream.range(1000, ROW_COUNT));
+        int segmentCount = fixture.tier.getSet().getRuns().getFirst().segments().size();
+        var writeCount = new AtomicInteger();
+        fixture.directory.setListener(operation -> writeCount.addAndGet(operation == Operation.WRITE ? 1 : 0));
+
+        fixture.runTasks(Integer.MAX_VALUE);
+
+        assertThat(fixture.tier.getSet().getRuns()).isEmpty();
+        assertThat(writeCount.get()).isLessThan(segmentCount / 8);
+        overwriteRows(1);
+        fixture.restartAfterPowerLoss();
+        fixture.assertLatestRecords();
+    }
+
+    @Test
+    void noCheckpointFreesASegmentThatAnUncommittedMergeHasAdopted() {
+        var large = new TabletFixture(1, new TabletOptions(4096, 64 << 10, 4 << 20, 64 << 20, 1 << 20, 64 << 10));
+        large.writeInBulk(IntStream.range(0, 4000));
+        IntStream.range(0, 4).forEach(run -> large.writeInBulk(IntStream.range(4000 + 200 * run, 4200 + 200 * run)));
+        large.runTasks(1);
+
+        large.writeRows(IntStream.of(0));
+        IntStream.range(0, 3).forEach(_ -> large.writeRows(IntStream.range(10_000, 11_000)));
+
+        large.assertLatestRecords();
+    }
+
+    @Test
     void aCheckpointMergesByItselfIfTheMergerGetsNoTime() {
         for (int round = 0; round < 50; round++) {
             WriteSet writes = new WriteSet();

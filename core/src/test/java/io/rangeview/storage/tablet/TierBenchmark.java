@@ -45,7 +45,7 @@ import org.agrona.collections.IntArrayList;
 /**
  * Loads one store in random order, overwrites as many rows again, and reads it past the page cache. It checks each row that it reads.
  * Arguments: an empty directory, {@code rocks} or {@code tablets}, {@code base} or {@code view}, {@code uniform} or {@code skewed}, the row count,
- * and the MiB of a checkpoint and of the runs.
+ * and the MiB of a checkpoint.
  */
 public final class TierBenchmark {
     private static final int KEY_BYTES = 20;
@@ -92,7 +92,9 @@ public final class TierBenchmark {
                         ? new TabletTier(
                                 tiers.getViewTier(),
                                 new DirectDirectory(storeDirectory, reader),
-                                isBase ? TabletOptions.forBaseRows(checkpointBytes) : TabletOptions.forViewRows(checkpointBytes),
+                                isBase
+                                        ? TabletOptions.forBaseRows(checkpointBytes)
+                                        : TabletOptions.forViewRows(checkpointBytes),
                                 new SplittableRandom(),
                                 merges,
                                 (_, _) -> {})

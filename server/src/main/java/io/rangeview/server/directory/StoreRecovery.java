@@ -69,6 +69,8 @@ public record StoreRecovery(Path dataDirectory) {
             Supplier<MemberPosition> memberPosition,
             BooleanSupplier isCancelled) {
         try {
+            var tabletSalvage = new TabletSalvage(dataDirectory, layout, memoryBytes);
+            tabletSalvage.removeDamagedBlocks(false);
             Path viewDirectory = dataDirectory.resolve("view");
             var viewSalvage = new ViewStoreSalvage(viewDirectory, layout);
             if (Files.exists(viewDirectory.resolve(DAMAGED_FILE)) && !viewSalvage.tryRemoveDamagedFiles()) {
@@ -76,6 +78,7 @@ public record StoreRecovery(Path dataDirectory) {
                 viewSalvage.createEmptyStore();
             }
 
+            tabletSalvage.removeDamagedBlocks(true);
             Path temporaryDirectory = dataDirectory.resolve("salvage");
             deleteTemporaryDirectory(temporaryDirectory);
             if (Files.exists(dataDirectory.resolve(BASE_DIRECTORY).resolve(DAMAGED_FILE))) {

@@ -52,7 +52,8 @@ record ViewStoreSalvage(Path directory, RangeLayout layout) {
                                     || Files.notExists(file.path())
                                     || (isRecurring && !file.isIntact()))
                     .toList();
-            if ((isRecurring && damagedFiles.isEmpty())
+            if (files.hasTablets()
+                    || (isRecurring && damagedFiles.isEmpty())
                     || !damagedFiles.stream().allMatch(ViewStoreSalvage::isReplaceable)) {
                 return false;
             }
