@@ -153,13 +153,13 @@ public final class RowKeys {
     }
 
     public static int getTableId(byte[] key) {
-        return new ByteReader(key).readInt();
+        return key.length >= Integer.BYTES ? ByteReader.getInt(key, 0) : new ByteReader(key).readInt();
     }
 
     /** Returns the token of a key or of the start of a key range. Missing bytes count as zero. */
     public static long getToken(byte[] key) {
         byte[] paddedKey = key.length < TOKEN_PREFIX_BYTES ? Arrays.copyOf(key, TOKEN_PREFIX_BYTES) : key;
-        return new ByteReader(paddedKey, Integer.BYTES, Long.BYTES).readLong() ^ Long.MIN_VALUE;
+        return ByteReader.getLong(paddedKey, Integer.BYTES) ^ Long.MIN_VALUE;
     }
 
     /** Returns the keys of a table from {@code firstToken} to {@code lastToken}, both inclusive. */

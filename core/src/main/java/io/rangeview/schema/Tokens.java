@@ -16,6 +16,7 @@ public final class Tokens {
     private static final VarHandle BLOCK_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int BLOCK_BYTES = 16;
+    private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
     private static final long FIRST_MULTIPLIER = 0x87c37b91114253d5L;
     private static final long SECOND_MULTIPLIER = 0x4cf5ad432745937fL;
 
@@ -58,12 +59,23 @@ public final class Tokens {
         return token == Long.MIN_VALUE ? Long.MAX_VALUE : token;
     }
 
+    /** Returns the exclusive or of up to eight bytes, each sign-extended and shifted to its position. */
     private static long readTailWord(byte[] bytes, int offset, int endOffset) {
-        long word = 0;
-        for (int index = 0; index < Long.BYTES && offset + index < endOffset; index++) {
-            word ^= (long) bytes[offset + index] << (Byte.SIZE * index);
+        int byteCount = Math.min(Long.BYTES, endOffset - offset);
+        if (byteCount <= 0) {
+            return 0;
         }
-        return word;
+        long word = 0;
+        if (bytes.length - offset >= Long.BYTES) {
+            word = (long) BLOCK_VIEW.get(bytes, offset) & (-1L >>> (Long.SIZE - Byte.SIZE * byteCount));
+        } else {
+            for (int index = 0; index < byteCount; index++) {
+                word |= (bytes[offset + index] & 0xFFL) << (Byte.SIZE * index);
+            }
+        }
+        // Each negative byte inverts all higher ones. The product counts them for each position.
+        long negativeCounts = ((word << 1) & LOW_BIT_OF_EACH_BYTE) * LOW_BIT_OF_EACH_BYTE;
+        return word ^ ((negativeCounts & LOW_BIT_OF_EACH_BYTE) * 0xFF);
     }
 
     private static long mixFirstWord(long word) {

@@ -4,6 +4,7 @@ import io.rangeview.codec.ScratchBuffer;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.StagedTables;
 import io.rangeview.table.archive.ArchivedChange;
 import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.changelog.RowChange;
@@ -13,6 +14,7 @@ import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.PendingDeleteMask;
 import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.edit.RowEditor;
+import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.image.ImageAppender;
 import io.rangeview.table.image.ImageLog;
 import io.rangeview.table.internal.ExpiryIndex;
@@ -84,7 +86,9 @@ final class ChangeRecorder {
     /** @param mayChangeValues as in {@link StreamRecorder#prepareEdits} */
     void recordPartition(PartitionEditor partition, boolean mayChangeValues) {
         try {
-            for (PreparedChange change : prepareChanges(partition, mayChangeValues)) {
+            List<PreparedChange> changes = prepareChanges(partition, mayChangeValues);
+            for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
+                PreparedChange change = changes.get(changeIndex);
                 for (int editIndex = 0; editIndex < change.streamEdits().size(); editIndex++) {
                     getStreams().recordEdit(change.streamEdits().get(editIndex));
                 }
@@ -109,7 +113,9 @@ final class ChangeRecorder {
 
     private List<PreparedChange> prepareChanges(PartitionEditor partition, boolean mayChangeValues) {
         List<PreparedChange> changes = new ArrayList<>(1);
-        for (PartitionEditor.HeaderChange header : partition.listHeaderChanges()) {
+        List<PartitionEditor.HeaderChange> headers = partition.listHeaderChanges();
+        for (int headerIndex = 0; headerIndex < headers.size(); headerIndex++) {
+            PartitionEditor.HeaderChange header = headers.get(headerIndex);
             RowMutation mutation = new RowMutation(header.key(), header.newRecord(), List.of(), List.of());
             changes.add(
                     prepareChange(mutation, createRowChange(mutation, header.oldRecord(), List.of(), Map.of()), 0, 0));
@@ -120,7 +126,10 @@ final class ChangeRecorder {
                 : PendingDeleteMask.createForEntry(state.getPendingDeletes(), buffer, partition.getTable());
         PartialRowRecorder partialRows =
                 partition.getTable().getAggregates().isEmpty() ? null : createPartialRowRecorder();
-        partition.drainRows(row -> prepareRow(row, partition, streamMask, mayChangeValues, partialRows, changes));
+        for (RowEditor row = partition.takeFirstRow(); row != null; row = partition.takeFirstRow()) {
+            prepareRow(row, partition, streamMask, mayChangeValues, partialRows, changes);
+        }
+        partition.releaseHeader();
         if (partialRows != null) {
             partialRows.prepareChanges((mutation, oldRecord, segmentChange) ->
                     changes.add(preparePartialRow(mutation, oldRecord, segmentChange)));
@@ -161,11 +170,28 @@ final class ChangeRecorder {
         recordMutation(mutation, createRowChange(mutation, oldRecord, List.of(), Map.of()));
     }
 
-    /** Replaces {@code oldRecord}, none of whose large cells {@code row} may lack, in a table that has no views. */
-    void recordInsert(RowMutation row, byte @Nullable [] oldRecord) {
-        recordMutation(row, createRowChange(row, oldRecord, List.of(), Map.of()));
-        BaseRow newRow = BaseRow.decode(row.record());
-        recordExpiry(row.key(), BaseRow.decode(oldRecord).getCleanupSeconds(), newRow.getCleanupSeconds());
+    /**
+     * Stores a whole row with exactly the bytes of {@code image}, and derives all that follows from it, as for a write. The caller
+     * adds it to the {@link RangeState#getRowBounds}.
+     *
+     * @param image has each large value that the stored row lacks. Its record is null to remove the row without a tombstone
+     * @param oldRecord the stored record
+     */
+    void recordImage(BaseTable table, RowMutation image, byte @Nullable [] oldRecord) {
+        byte[] key = image.key();
+        // Nothing is derived from a staged table until it is published.
+        if (table.hasDerivedRows() && !StagedTables.isStaged(table.getTable())) {
+            var partition =
+                    new PartitionEditor(buffer, table, RowKeys.getPartitionPrefix(key), state.getLeaderTimeMicros());
+            partition.replaceRow(image);
+            recordPartition(partition);
+            return;
+        }
+        BaseRow oldRow = BaseRow.decode(oldRecord);
+        BaseRow newRow = BaseRow.decode(image.record());
+        RowMutation mutation = image.withRemovedCells(oldRow.cells(), newRow.cells());
+        recordMutation(mutation, createRowChange(mutation, oldRecord, List.of(), Map.of()));
+        recordExpiry(key, oldRow.getCleanupSeconds(), newRow.getCleanupSeconds());
     }
 
     /** Appends {@code change} to the archive's log, if the range has one. */
@@ -242,20 +268,14 @@ final class ChangeRecorder {
 
         BaseRow oldRow = editor.getOldRow();
         BaseRow newRow = editor.buildRow();
-        byte[] record = newRow.encode(buffer.getScratch());
+        byte[] record = editor.encodeRow();
         if (Arrays.equals(editor.getOldRecord(), record)) {
             return;
         }
         state.getRowBounds().addRowSize(editor.getKey(), newRow);
 
-        ViewChangeRecorder views = new ViewChangeRecorder(
-                deltas,
-                state.getKeyspace().layout(),
-                index,
-                editor,
-                buffer.getScratch(),
-                partition.getViews().size());
-        views.recordViews(partition);
+        ViewChangeRecorder views = new ViewChangeRecorder(state, deltas, partition, editor, buffer.getScratch());
+        views.recordViews();
         if (partialRows != null) {
             partialRows.addEdit(partition.getTable().getAggregates(), editor);
         }

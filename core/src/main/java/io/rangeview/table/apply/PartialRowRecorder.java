@@ -105,6 +105,7 @@ final class PartialRowRecorder {
         sink.addChange(
                 new RowMutation(key, record, List.of(), List.of()),
                 oldRecord,
-                new SegmentChange(viewId, viewRange, digestDelta, kind, record == null ? viewKey : null));
+                ViewChangeRecorder.createChange(
+                        state, viewId, viewKey, digestDelta, kind, record == null ? viewKey : null));
     }
 }

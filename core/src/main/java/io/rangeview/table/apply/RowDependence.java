@@ -27,7 +27,9 @@ final class RowDependence {
 
     private RowDependence() {}
 
-    static boolean mayRowsRefuseWrite(RangeState state, BaseTable table, Command.Write command, WriteOrder order) {
+    /** @param writeBytes as from {@link MemoryCosts#estimateWrite} */
+    static boolean mayRowsRefuseWrite(
+            RangeState state, BaseTable table, Command.Write command, WriteOrder order, long writeBytes) {
         PartitionWrite write = command.write();
         if (command.refusedViewRanges() != null
                 || order.isRefusableByAge()
@@ -39,7 +41,7 @@ final class RowDependence {
                                         + AGGREGATE_WEIGHT
                                                 * table.getAggregates().size())
                         > MAX_VIEW_ROW_COUNT
-                || MemoryCosts.estimateWrite(table, write) > RowBounds.MAX_ORDINARY_BYTES) {
+                || writeBytes > RowBounds.MAX_ORDINARY_BYTES) {
             return true;
         }
         for (RowOperation operation : write.operations()) {
@@ -52,16 +54,23 @@ final class RowDependence {
 
     private static boolean mayRowsRefuseOperation(BaseTable table, RowOperation operation) {
         return switch (operation) {
-            case RowOperation.Upsert upsert ->
-                !upsert.elementUpdates().isEmpty()
-                        && upsert.elementUpdates().stream()
-                                .anyMatch(update -> PendingDeleteMask.namesListIndex(table, update)
-                                        || update.kind() == ElementUpdate.Kind.COPY
-                                        || (update.kind() == ElementUpdate.Kind.PREPEND
-                                                && upsert.readMicros() != RowOperation.NO_READ_TIME));
+            case RowOperation.Upsert upsert -> mayRowsRefuseUpdates(table, upsert);
             case RowOperation.DeleteRow deletion -> table.isStaticClustering(deletion.clustering());
             case RowOperation.DeleteRange _ -> true;
             case RowOperation.Timestamped statement -> mayRowsRefuseOperation(table, statement.operation());
         };
+    }
+
+    private static boolean mayRowsRefuseUpdates(BaseTable table, RowOperation.Upsert upsert) {
+        for (int index = 0; index < upsert.elementUpdates().size(); index++) {
+            ElementUpdate update = upsert.elementUpdates().get(index);
+            if (PendingDeleteMask.namesListIndex(table, update)
+                    || update.kind() == ElementUpdate.Kind.COPY
+                    || (update.kind() == ElementUpdate.Kind.PREPEND
+                            && upsert.readMicros() != RowOperation.NO_READ_TIME)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

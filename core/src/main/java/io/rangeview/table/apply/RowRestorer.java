@@ -107,7 +107,7 @@ public final class RowRestorer {
             return;
         }
         byte[] record = isPart ? mergePart(row, oldRecord) : row.record();
-        recorder.recordInsert(new RowMutation(key, record, row.largeValues(), List.of()), oldRecord);
+        recorder.recordImage(table, new RowMutation(key, record, row.largeValues(), List.of()), oldRecord);
         if (table.getDroppedColumnCount() > 0
                 || deletes.stream().anyMatch(delete -> delete.keys().contains(row.key()))) {
             // The backup was taken before a sweep or a range delete had reached the row.

@@ -1,12 +1,12 @@
 package io.rangeview.table.apply;
 
 import io.rangeview.codec.ByteSlice;
-import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Values;
 import io.rangeview.table.changelog.SegmentChange;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.RowEditor;
+import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.IndexFunction;
 import io.rangeview.table.row.KeyVersions;
@@ -16,6 +16,7 @@ import io.rangeview.table.row.RowScratch;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.row.ViewInput;
 import io.rangeview.table.row.ViewRow;
+import io.rangeview.table.state.RangeState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives what the edit of one base row changes in its views and indexes, as {@link SegmentChange}s and view deltas. */
 final class ViewChangeRecorder {
+    private final RangeState state;
     private final DeltaCollector deltas;
-    private final RangeLayout layout;
-    private final long entryIndex;
+    private final PartitionEditor partition;
     private final RowEditor editor;
     private final ViewInput oldInput;
     private final ViewInput newInput;
@@ -36,23 +37,34 @@ final class ViewChangeRecorder {
     private @Nullable RemovedKeyLimiter keyLimiter;
 
     ViewChangeRecorder(
-            DeltaCollector deltas,
-            RangeLayout layout,
-            long entryIndex,
-            RowEditor editor,
-            RowScratch scratch,
-            int viewCount) {
+            RangeState state, DeltaCollector deltas, PartitionEditor partition, RowEditor editor, RowScratch scratch) {
+        this.state = state;
         this.deltas = deltas;
-        this.layout = layout;
-        this.entryIndex = entryIndex;
+        this.partition = partition;
         this.editor = editor;
         this.oldInput = new ViewInput(editor.getKey(), editor.getOldRow(), editor, scratch, true);
         this.newInput = new ViewInput(editor.getKey(), editor.buildRow(), editor, scratch, false);
-        this.changes = new ArrayList<>(viewCount + 1);
+        this.changes = new ArrayList<>(partition.getViews().size() + 1);
+    }
+
+    /** Returns the change of the view row at {@code viewKey} in the current entry of {@code state}. */
+    static SegmentChange createChange(
+            RangeState state,
+            int viewId,
+            byte[] viewKey,
+            long digestDelta,
+            SegmentChange.Kind kind,
+            byte @Nullable [] removedKey) {
+        long token = RowKeys.getToken(viewKey);
+        int tokenPrefix = state.getEntryFormat().isAtLeast(EntryFormat.FORMAT_8)
+                ? SegmentChange.getTokenPrefix(token)
+                : SegmentChange.NO_TOKEN_PREFIX;
+        return new SegmentChange(
+                viewId, state.getKeyspace().layout().getRange(token), digestDelta, kind, removedKey, tokenPrefix);
     }
 
     /** @throws RequestException if the write exceeds a limit */
-    void recordViews(PartitionEditor partition) {
+    void recordViews() {
         RowImage cells = editor.buildRow().cells();
         boolean hasExpiry =
                 editor.getOldRow().expiry() != null || editor.buildRow().expiry() != null;
@@ -68,7 +80,7 @@ final class ViewChangeRecorder {
                     && (view.mayMoveByExpiry(editor.getOldRow()) || view.mayMoveByExpiry(editor.buildRow()))) {
                 recordKeyVersions(view, partition);
             } else if (hasExpiry || view.mayDependOnColumns(cells.getEditedMask())) {
-                recordView(view, cells.getEditedMask(), partition);
+                recordView(view, cells.getEditedMask());
             }
         }
     }
@@ -83,7 +95,7 @@ final class ViewChangeRecorder {
     }
 
     /** Covers the five cases: no view row, inserted, deleted, updated in place, and moved to another key. */
-    private void recordView(ViewFunction view, long editedMask, PartitionEditor partition) {
+    private void recordView(ViewFunction view, long editedMask) {
         byte[] oldKey = view.deriveKey(oldInput);
         byte[] newKey = view.deriveNextKey(oldKey, editedMask, newInput);
         if (oldKey != null) {
@@ -112,23 +124,22 @@ final class ViewChangeRecorder {
     private void recordChange(ViewFunction view, SegmentChange.Kind kind, byte[] key) {
         boolean hasOldRow = kind != SegmentChange.Kind.INSERT;
         boolean hasNewRow = kind != SegmentChange.Kind.DELETE;
-        int viewId = view.getView().id();
-        int viewRange = layout.getRange(RowKeys.getToken(key));
-        long baseKeyHash = hasOldRow && hasNewRow ? RowMutation.NO_HASH : view.hashBaseKey(editor.getKey());
-        if ((hasOldRow && oldInput.hasLargeCell()) || (hasNewRow && newInput.hasLargeCell())) {
-            deltas.addDelta(
-                    entryIndex,
-                    viewId,
-                    viewRange,
-                    () -> createLargeMutation(key, hasOldRow, hasNewRow).withBaseKeyHash(baseKeyHash));
-        } else {
-            ByteSlice record = hasNewRow ? newInput.getRecord(new ByteSlice()) : null;
-            deltas.addRow(entryIndex, viewId, viewRange, new ByteSlice(key), record, baseKeyHash);
-        }
         long keyHash = Hashes.hashBytes(key);
         long digestDelta = (hasNewRow ? Hashes.hashRow(keyHash, newInput.computeRecordHash()) : 0)
                 - (hasOldRow ? Hashes.hashRow(keyHash, oldInput.computeRecordHash()) : 0);
-        SegmentChange change = new SegmentChange(viewId, viewRange, digestDelta, kind, hasNewRow ? null : key);
+        SegmentChange change = createChange(state, view.getView().id(), key, digestDelta, kind, hasNewRow ? null : key);
+        long baseKeyHash = hasOldRow && hasNewRow ? RowMutation.NO_HASH : view.hashBaseKey(editor.getKey());
+        if ((hasOldRow && oldInput.hasLargeCell()) || (hasNewRow && newInput.hasLargeCell())) {
+            deltas.addDelta(
+                    getEntryIndex(),
+                    change.viewId(),
+                    change.viewRange(),
+                    () -> createLargeMutation(key, hasOldRow, hasNewRow).withBaseKeyHash(baseKeyHash));
+        } else {
+            ByteSlice record = hasNewRow ? newInput.getRecord(new ByteSlice()) : null;
+            deltas.addRow(
+                    getEntryIndex(), change.viewId(), change.viewRange(), new ByteSlice(key), record, baseKeyHash);
+        }
         if (!hasNewRow) {
             keyLimiter = keyLimiter == null ? new RemovedKeyLimiter(editor.getOldRow(), editor) : keyLimiter;
             change = keyLimiter.limitKey(view, change);
@@ -194,17 +205,22 @@ final class ViewChangeRecorder {
     }
 
     private void recordIndexChange(int indexId, long termHash, ViewRow entry, boolean isInsert) {
-        int viewRange = entry.getViewRange(layout);
+        SegmentChange change = isInsert
+                ? createChange(state, indexId, entry.key(), entry.computeHash(), SegmentChange.Kind.INSERT, null)
+                : createChange(
+                        state,
+                        indexId,
+                        entry.key(),
+                        -entry.computeHash(),
+                        SegmentChange.Kind.DELETE,
+                        Values.encodeBigint(termHash));
         ByteSlice record = isInsert ? new ByteSlice(entry.record()) : null;
-        deltas.addRow(entryIndex, indexId, viewRange, new ByteSlice(entry.key()), record, RowMutation.NO_HASH);
-        changes.add(
-                isInsert
-                        ? new SegmentChange(indexId, viewRange, entry.computeHash(), SegmentChange.Kind.INSERT, null)
-                        : new SegmentChange(
-                                indexId,
-                                viewRange,
-                                -entry.computeHash(),
-                                SegmentChange.Kind.DELETE,
-                                Values.encodeBigint(termHash)));
+        deltas.addRow(
+                getEntryIndex(), indexId, change.viewRange(), new ByteSlice(entry.key()), record, RowMutation.NO_HASH);
+        changes.add(change);
+    }
+
+    private long getEntryIndex() {
+        return state.getPosition().index() + 1;
     }
 }

@@ -113,6 +113,11 @@ public final class ApplyBudget {
         }
     }
 
+    /** Returns the charge of {@link #limitWrite}, until it is released. */
+    public long getWriteBytes() {
+        return writeBytes;
+    }
+
     public long getUsedBytes() {
         return usedBytes;
     }

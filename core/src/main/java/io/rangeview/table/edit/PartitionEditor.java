@@ -12,6 +12,7 @@ import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.Stamp;
 import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -277,6 +277,11 @@ public final class PartitionEditor {
         return (long) key.length + (oldHeaderRecord == null ? 0 : oldHeaderRecord.length);
     }
 
+    /** Replaces a row with {@code image}, whatever its stamps are. No other operation may name that row. */
+    public void replaceRow(RowMutation image) {
+        getRow(image.key()).replaceRow(image);
+    }
+
     public BaseTable getTable() {
         return table;
     }
@@ -299,13 +304,18 @@ public final class PartitionEditor {
         return rows.findNextRow(row);
     }
 
-    /** Passes each row to {@code consumer} in key order, and releases it, so {@link #getRows} is empty afterwards. */
-    public void drainRows(Consumer<RowEditor> consumer) {
+    /** Removes the row with the lowest key from {@link #getRows}, and releases its charges. Returns null if there is none. */
+    public @Nullable RowEditor takeFirstRow() {
         upsertedRows.clear();
-        for (RowEditor row = rows.pollFirstRow(); row != null; row = rows.pollFirstRow()) {
+        RowEditor row = rows.pollFirstRow();
+        if (row != null) {
             buffer.getBudget().releaseBytes(row.finishCharges());
-            consumer.accept(row);
         }
+        return row;
+    }
+
+    /** Releases the charges of the header and its pages. Call this once, after the last row is taken. */
+    public void releaseHeader() {
         if (isHeaderRead) {
             buffer.getBudget().releaseBytes(MemoryCosts.estimateRecord(partitionPrefix, oldHeaderRecord));
         }
@@ -340,6 +350,9 @@ public final class PartitionEditor {
 
     /** Returns the changes in key order. */
     public List<HeaderChange> listHeaderChanges() {
+        if (header == null && tombstones == null && pages == null) {
+            return List.of();
+        }
         PartitionHeader newHeader = tombstones == null ? header : tombstones.buildHeader();
         byte[] record = newHeader == null ? oldHeaderRecord : newHeader.encode();
         List<HeaderChange> changes = pages == null ? List.of() : pages.listChanges();

@@ -15,6 +15,7 @@ import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.row.ElementStamps;
 import io.rangeview.table.row.RowImage;
+import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.Stamp;
 import io.rangeview.table.row.ValueLoader;
 import java.util.ArrayList;
@@ -54,6 +55,9 @@ public final class RowEditor implements ValueLoader {
     private @Nullable Stamp liveness;
     private @Nullable Stamp deletion;
     private @Nullable BaseRow newRow;
+    /** Null unless {@link #newRow} is that of an image. */
+    private @Nullable RowMutation image;
+
     private int editedValueCount;
     private long chargedBytes;
 
@@ -227,6 +231,27 @@ public final class RowEditor implements ValueLoader {
         boolean hasDeletion = deletion != null && !deletion.isExpired(leaderTimeMicros);
         newRow = BaseRow.create(isStatic, liveness, hasDeletion ? deletion : null, cells);
         return newRow;
+    }
+
+    /** Returns the record of {@link #buildRow}, or null if the row holds nothing. */
+    public byte @Nullable [] encodeRow() {
+        return image != null ? image.record() : buildRow().encode(buffer.getScratch());
+    }
+
+    /** Makes the row that of {@code newImage}, with what has expired in it. No operation may follow. */
+    void replaceRow(RowMutation newImage) {
+        image = newImage;
+        BaseRow row = BaseRow.decode(newImage.record());
+        RowImage newCells = row.cells().copyImage(buffer.getScratch());
+        newCells.markAllEdited();
+        for (RowMutation.LargeValue value : newImage.largeValues()) {
+            Cell cell = Cell.find(newCells, value.columnId());
+            if (cell != null && cell.isLarge()) {
+                retainValue(cell, value.value());
+            }
+        }
+        editedValueCount = largeValues.size();
+        newRow = new BaseRow(row.isStatic(), row.liveness(), row.deletion(), newCells, row.expiry());
     }
 
     /** Builds the row, and returns all that this editor has charged to the {@link ApplyBudget}. */

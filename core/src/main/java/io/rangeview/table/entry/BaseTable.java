@@ -3,6 +3,7 @@ package io.rangeview.table.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangeview.request.RequestException;
+import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Table;
 import io.rangeview.table.aggregate.AggregateFunction;
@@ -76,6 +77,11 @@ public final class BaseTable {
     /** Returns the id of the table's change stream, or {@link io.rangeview.schema.ChangeStreams#NO_STREAM}. */
     public int getStreamId() {
         return streamId;
+    }
+
+    /** Returns whether a change of a row can change a view, an index, an aggregate or a stream. */
+    public boolean hasDerivedRows() {
+        return !views.isEmpty() || !getAggregates().isEmpty() || streamId != ChangeStreams.NO_STREAM;
     }
 
     public long getPlanVersion() {

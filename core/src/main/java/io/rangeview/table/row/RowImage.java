@@ -234,6 +234,12 @@ public final class RowImage extends AbstractList<Cell> implements RandomAccess {
         return editedMask;
     }
 
+    /** Makes this image count as an edit of any other. */
+    public void markAllEdited() {
+        editedMask = -1;
+        largeMask = -1;
+    }
+
     /** Returns whether {@link #getEditedMask} includes {@code columnId}. */
     public boolean mayHaveEditedColumn(int columnId) {
         return (editedMask & ColumnSet.getFoldedBit(columnId)) != 0;

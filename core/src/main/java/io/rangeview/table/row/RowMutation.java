@@ -108,6 +108,12 @@ public record RowMutation(
         return (baseKeyHash & 1) != 0;
     }
 
+    /** Returns the write that removes each large cell of {@code oldCells} that {@code newCells} lacks. */
+    public RowMutation withRemovedCells(RowImage oldCells, RowImage newCells) {
+        List<Integer> columnIds = listRemoved(LargeCells.listColumnIds(oldCells.listLargeCells()), newCells);
+        return new RowMutation(key, record, largeValues, columnIds, baseKeyHash);
+    }
+
     public RowMutation withBaseKeyHash(long hash) {
         return hash == baseKeyHash ? this : new RowMutation(key, record, largeValues, removedLargeColumnIds, hash);
     }
