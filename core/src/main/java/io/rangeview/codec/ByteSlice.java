@@ -24,9 +24,13 @@ public final class ByteSlice {
     }
 
     /** Makes this slice refer to {@code newLength} bytes of {@code newArray}, and returns it. */
+    @SuppressWarnings("ReferenceEquality")
     public ByteSlice setBytes(byte[] newArray, int newOffset, int newLength) {
         Objects.checkFromIndexSize(newOffset, newLength, newArray.length);
-        array = newArray;
+        // G1 executes a memory fence after storing a reference into an old object, even the reference that it has.
+        if (array != newArray) {
+            array = newArray;
+        }
         offset = newOffset;
         length = newLength;
         return this;

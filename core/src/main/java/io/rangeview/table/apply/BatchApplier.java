@@ -133,7 +133,7 @@ public final class BatchApplier {
     }
 
     private AppliedBatch applyBatch(List<Entry> entries, WriteSet writes, BooleanSupplier isTimeUp) {
-        long firstIndex = state.getPosition().index() + 1;
+        long firstIndex = state.getEntryIndex();
         long previousChain = state.getChain();
         List<EntryChanges> changes = new ArrayList<>(entries.size());
         var recordWriter = new ChangeLogRecordWriter(scratch.changeLog);
@@ -186,7 +186,7 @@ public final class BatchApplier {
     }
 
     private EntryChanges applyEntry(Entry entry, ChangeLogRecordWriter recordWriter) {
-        if (entry.index() != state.getPosition().index() + 1) {
+        if (entry.index() != state.getEntryIndex()) {
             throw new IllegalStateException("entry " + entry.index() + " cannot follow entry "
                     + state.getPosition().index());
         }
@@ -331,7 +331,7 @@ public final class BatchApplier {
                 state.sumTableDigests() - oldDigestSum, schema.version(), newSchema.getEncodedSchema()));
         state.addColumnDrops(oldSchema);
         AggregateSweep.startSweeps(state, oldSchema);
-        if (state.getPosition().index() + 1 != postponedSweepIndex) {
+        if (state.getEntryIndex() != postponedSweepIndex) {
             createCleaner().continueSweep();
         }
     }

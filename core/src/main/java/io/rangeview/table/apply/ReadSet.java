@@ -53,12 +53,17 @@ public final class ReadSet {
     /** A short command can name thousands of rows under a long partition key. */
     private static final int MAX_KEY_BYTES = 1 << 20;
 
+    /** The queue is replaced so that it stays young: G1 executes a memory fence after storing a reference into an old object. */
+    private static final int MAX_ENTRIES_PER_QUEUE = 256;
+
     private final KeyBatch keys = new KeyBatch();
     private final BitSet headerKeyIndexes = new BitSet();
     private final ByteWriter key = new ByteWriter();
 
     /** The entries for which {@link #addEntry} has returned true, so that apply need not decode them again. */
-    private final ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
+    private ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
+
+    private int decodedEntryCount;
 
     private record DecodedEntry(byte[] payload, Command command) {}
 
@@ -70,7 +75,12 @@ public final class ReadSet {
     public void clearKeys() {
         keys.clearKeys();
         headerKeyIndexes.clear();
-        decodedEntries.clear();
+        if (decodedEntryCount >= MAX_ENTRIES_PER_QUEUE) {
+            decodedEntries = new ArrayDeque<>();
+            decodedEntryCount = 0;
+        } else if (!decodedEntries.isEmpty()) {
+            decodedEntries.clear();
+        }
     }
 
     /** Returns whether the stored record of the key at {@code keyIndex}, a part of {@code array}, may make apply read keys outside this set. */
@@ -129,6 +139,7 @@ public final class ReadSet {
         if (table == null || !(command instanceof Command.Write write) || !readsOnlyKeys(write, table, state)) {
             return false;
         }
+        decodedEntryCount++;
         decodedEntries.addLast(new DecodedEntry(entry.payload(), write));
         return true;
     }

@@ -78,7 +78,7 @@ final class ViewChangeRecorder {
                 }
             } else if (hasExpiry
                     && (view.mayMoveByExpiry(editor.getOldRow()) || view.mayMoveByExpiry(editor.buildRow()))) {
-                recordKeyVersions(view, partition);
+                recordKeyVersions(view);
             } else if (hasExpiry || view.mayDependOnColumns(cells.getEditedMask())) {
                 recordView(view, cells.getEditedMask());
             }
@@ -131,14 +131,19 @@ final class ViewChangeRecorder {
         long baseKeyHash = hasOldRow && hasNewRow ? RowMutation.NO_HASH : view.hashBaseKey(editor.getKey());
         if ((hasOldRow && oldInput.hasLargeCell()) || (hasNewRow && newInput.hasLargeCell())) {
             deltas.addDelta(
-                    getEntryIndex(),
+                    state.getEntryIndex(),
                     change.viewId(),
                     change.viewRange(),
                     () -> createLargeMutation(key, hasOldRow, hasNewRow).withBaseKeyHash(baseKeyHash));
         } else {
             ByteSlice record = hasNewRow ? newInput.getRecord(new ByteSlice()) : null;
             deltas.addRow(
-                    getEntryIndex(), change.viewId(), change.viewRange(), new ByteSlice(key), record, baseKeyHash);
+                    state.getEntryIndex(),
+                    change.viewId(),
+                    change.viewRange(),
+                    new ByteSlice(key),
+                    record,
+                    baseKeyHash);
         }
         if (!hasNewRow) {
             keyLimiter = keyLimiter == null ? new RemovedKeyLimiter(editor.getOldRow(), editor) : keyLimiter;
@@ -148,7 +153,7 @@ final class ViewChangeRecorder {
     }
 
     /** If the key of any time changes, all old rows are deleted before the new ones are inserted, so that a subscriber sees a move. */
-    private void recordKeyVersions(ViewFunction view, PartitionEditor partition) {
+    private void recordKeyVersions(ViewFunction view) {
         List<ViewRow> oldRows = view.deriveRows(editor.getKey(), editor.getOldRow(), editor);
         List<ViewRow> newRows = view.deriveRows(editor.getKey(), editor.buildRow(), editor);
         if (!KeyVersions.haveEqualKeys(oldRows, newRows)) {
@@ -168,12 +173,13 @@ final class ViewChangeRecorder {
     private void recordVersionChange(ViewFunction view, SegmentChange.Kind kind, ViewRow oldRow, ViewRow newRow) {
         boolean hasOldRow = kind != SegmentChange.Kind.INSERT;
         boolean hasNewRow = kind != SegmentChange.Kind.DELETE;
-        int viewId = view.getView().id();
-        int viewRange = newRow.getViewRange(layout);
+        long digestDelta = (hasNewRow ? newRow.computeHash() : 0) - (hasOldRow ? oldRow.computeHash() : 0);
+        SegmentChange change = createChange(
+                state, view.getView().id(), newRow.key(), digestDelta, kind, hasNewRow ? null : oldRow.key());
         deltas.addDelta(
-                entryIndex,
-                viewId,
-                viewRange,
+                state.getEntryIndex(),
+                change.viewId(),
+                change.viewRange(),
                 () -> RowMutation.createUpdate(
                                 newRow.key(),
                                 hasNewRow ? newRow.record() : null,
@@ -182,8 +188,7 @@ final class ViewChangeRecorder {
                                 editor)
                         .withBaseKeyHash(
                                 hasOldRow && hasNewRow ? RowMutation.NO_HASH : view.hashBaseKey(editor.getKey())));
-        long digestDelta = (hasNewRow ? newRow.computeHash() : 0) - (hasOldRow ? oldRow.computeHash() : 0);
-        changes.add(new SegmentChange(viewId, viewRange, digestDelta, kind, hasNewRow ? null : oldRow.key()));
+        changes.add(change);
     }
 
     private RowMutation createLargeMutation(byte[] key, boolean hasOldRow, boolean hasNewRow) {
@@ -216,11 +221,12 @@ final class ViewChangeRecorder {
                         Values.encodeBigint(termHash));
         ByteSlice record = isInsert ? new ByteSlice(entry.record()) : null;
         deltas.addRow(
-                getEntryIndex(), indexId, change.viewRange(), new ByteSlice(entry.key()), record, RowMutation.NO_HASH);
+                state.getEntryIndex(),
+                indexId,
+                change.viewRange(),
+                new ByteSlice(entry.key()),
+                record,
+                RowMutation.NO_HASH);
         changes.add(change);
-    }
-
-    private long getEntryIndex() {
-        return state.getPosition().index() + 1;
     }
 }

@@ -137,8 +137,7 @@ final class WriteApplier {
 
     /** Refuses only the current entry, so that a later one with {@code id} may apply the write. */
     void postponeWrite(WriteId id, RequestException cause) {
-        unrecordedOutcomes.add(
-                new WriteOutcome(id, cause, null, state.getPosition().index() + 1));
+        unrecordedOutcomes.add(new WriteOutcome(id, cause, null, state.getEntryIndex()));
     }
 
     /** As in {@link AppliedBatch}. */

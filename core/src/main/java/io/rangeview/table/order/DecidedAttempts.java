@@ -43,14 +43,7 @@ public record DecidedAttempts(RangeState state) {
                 List.of(),
                 null,
                 new LogPosition(
-                        state.getPosition().index() + 1,
-                        nowMicros,
-                        nowMicros,
-                        0,
-                        LogPosition.IS_REFUSED,
-                        null,
-                        null,
-                        List.of()));
+                        state.getEntryIndex(), nowMicros, nowMicros, 0, LogPosition.IS_REFUSED, null, null, List.of()));
     }
 
     /** Returns false only if the range has applied no attempt of {@code write}, whose refusal must be final. */

@@ -48,7 +48,10 @@ final class RecentWriteQueue implements Encodable {
     /** The distance to the previous write of its writer in the high half, and of its partition's bucket in the low half; or 0. */
     private static final int LINKS = 8;
 
-    private static final int FIELD_COUNT = 9;
+    /** An upper bound of the proposal times of this and all earlier writes. */
+    private static final int MAX_PROPOSAL = 9;
+
+    private static final int FIELD_COUNT = 10;
     private static final long NOT_PLAIN = Long.MIN_VALUE;
     private static final int BUCKET_COUNT = 1024;
 
@@ -68,6 +71,7 @@ final class RecentWriteQueue implements Encodable {
 
     private long firstAddress;
     private int writeCount;
+    private long maxProposalMicros = Long.MIN_VALUE;
 
     private byte[] encodings = NO_BYTES;
     private int encodingsLength;
@@ -111,6 +115,8 @@ final class RecentWriteQueue implements Encodable {
         fields[offset + PARTITION_HASH] = write.partitionHash();
         fields[offset + TIMESTAMP] = write.timestampMicros();
         fields[offset + PROPOSAL] = write.proposalMicros();
+        maxProposalMicros = Math.max(maxProposalMicros, write.proposalMicros());
+        fields[offset + MAX_PROPOSAL] = maxProposalMicros;
         fields[offset + MAX_TIMESTAMP] = maxMicros;
         fields[offset + FOREIGN_TIME] =
                 write.isPlain() ? requireNonNull(write.position()).foreignMicros() : NOT_PLAIN;
@@ -196,16 +202,19 @@ final class RecentWriteQueue implements Encodable {
 
     /** Returns the writes to a partition from {@code startAddress} on. */
     List<RecentWrite> listWrites(long partitionHash, long startAddress) {
-        return listWrites(partitionHash, startAddress, _ -> true);
+        return listWrites(partitionHash, startAddress, Long.MIN_VALUE, _ -> true);
     }
 
-    /** As {@link #listWrites(long, long)}, but it decodes only those that satisfy {@code addressPredicate}. */
-    List<RecentWrite> listWrites(long partitionHash, long startAddress, LongPredicate addressPredicate) {
+    /** As {@link #listWrites(long, long)}, for those from {@code minProposalMicros} on that satisfy {@code addressPredicate}. */
+    List<RecentWrite> listWrites(
+            long partitionHash, long startAddress, long minProposalMicros, LongPredicate addressPredicate) {
         linkBuckets();
         List<RecentWrite> writes = new ArrayList<>();
         long address = buckets[getBucketIndex(partitionHash)];
-        while (address >= startAddress) {
-            if (getPartitionHash(address) == partitionHash && addressPredicate.test(address)) {
+        while (address >= startAddress && getField(address, MAX_PROPOSAL) >= minProposalMicros) {
+            if (getPartitionHash(address) == partitionHash
+                    && getProposalMicros(address) >= minProposalMicros
+                    && addressPredicate.test(address)) {
                 writes.add(decodeWrite(address));
             }
             address = followLink(address, (int) getField(address, LINKS));

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * sequences, in one array, and retains no object for each write.
  */
 final class Session implements Encodable {
+    private final long sessionId;
+
     /** A ring, in the order in which the writes finished. Its length is a power of two. */
     private long[] sequences = new long[2];
 
@@ -27,6 +29,19 @@ final class Session implements Encodable {
 
     /** The outcomes of those writes in {@code sequences} that were not applied; null until there is one. */
     private @Nullable Long2ObjectHashMap<WriteOutcome> unappliedOutcomes;
+
+    Session(long sessionId) {
+        this.sessionId = sessionId;
+    }
+
+    long getId() {
+        return sessionId;
+    }
+
+    /** As {@link WriteId#isBatchPart}. */
+    boolean isOfBatches() {
+        return new WriteId(sessionId, 0, 0).isBatchPart();
+    }
 
     /** Returns the number that the last {@link #addOutcome} got. */
     long getLastUse() {
@@ -79,7 +94,10 @@ final class Session implements Encodable {
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(lastUse).writeVarLong(lowWaterMark).writeVarLong(highestSequence);
+        writer.writeLong(sessionId)
+                .writeVarLong(lastUse)
+                .writeVarLong(lowWaterMark)
+                .writeVarLong(highestSequence);
         writer.writeVarLong(count);
         for (int index = 0; index < count; index++) {
             writer.writeVarLong(getSequence(index));
@@ -90,7 +108,7 @@ final class Session implements Encodable {
     }
 
     static Session readFrom(ByteReader reader, int formatVersion) {
-        Session session = new Session();
+        Session session = new Session(reader.readLong());
         session.lastUse = reader.readVarLong();
         session.lowWaterMark = reader.readVarLong();
         session.highestSequence = reader.readVarLong();

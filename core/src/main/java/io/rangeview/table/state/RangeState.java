@@ -72,7 +72,10 @@ public final class RangeState {
     private PendingWork pendingWork = new PendingWork();
     private SchemaCache schemaCache = new SchemaCache();
     private int epoch;
-    private AppliedPosition position;
+    // The position is no object, because G1 executes a memory fence after storing a reference into an old one.
+    private long appliedIndex;
+    private long appliedTerm;
+    private Membership membership;
     private long chain;
     private long leaderTimeMicros;
     private long entryTimestampMicros;
@@ -99,7 +102,9 @@ public final class RangeState {
     public RangeState(RangeKeyspace keyspace, int epoch, AppliedPosition position) {
         this.keyspace = keyspace;
         this.epoch = epoch;
-        this.position = position;
+        this.appliedIndex = position.index();
+        this.appliedTerm = position.term();
+        this.membership = position.membership();
     }
 
     /** Returns the state that {@code store} holds for the range, or null if it holds none or only a partial snapshot. */
@@ -166,9 +171,9 @@ public final class RangeState {
     public byte[] encodeCheckpoint() {
         var checkpoint = new Checkpoint(
                 epoch,
-                position.index(),
-                position.term(),
-                position.membership().toBytes(),
+                appliedIndex,
+                appliedTerm,
+                membership.toBytes(),
                 chain,
                 leaderTimeMicros,
                 changeLogBytes,
@@ -208,25 +213,25 @@ public final class RangeState {
         }
         if (rowBounds.takeChange()
                 || needsCheckpoint
-                || position.index() - checkpointIndex >= intervalEntries
+                || appliedIndex - checkpointIndex >= intervalEntries
                 || changeLogBytes - checkpointChangeLogBytes >= CHECKPOINT_INTERVAL_BYTES) {
             writes.put(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.CHECKPOINT), encodeCheckpoint());
-            checkpointIndex = position.index();
+            checkpointIndex = appliedIndex;
             checkpointChangeLogBytes = changeLogBytes;
             needsCheckpoint = false;
         }
     }
 
-    /** Continues from the same rows in {@code newEpoch}, with {@code membership} as its founding membership. */
-    public void startEpoch(int newEpoch, Membership membership) {
+    /** Continues from the same rows in {@code newEpoch}, with {@code newMembership} as its founding membership. */
+    public void startEpoch(int newEpoch, Membership newMembership) {
         epoch = newEpoch;
-        position = new AppliedPosition(position.index(), position.term(), membership);
+        membership = newMembership;
         needsCheckpoint = true;
     }
 
     /** Advances the position to at least {@code index} without applying entries, because the rows already contain them. */
     public void skipToIndex(long index) {
-        position = new AppliedPosition(Math.max(index, position.index()), position.term(), position.membership());
+        appliedIndex = Math.max(index, appliedIndex);
         needsCheckpoint = true;
     }
 
@@ -254,7 +259,12 @@ public final class RangeState {
     }
 
     public AppliedPosition getPosition() {
-        return position;
+        return new AppliedPosition(appliedIndex, appliedTerm, membership);
+    }
+
+    /** Returns the index of the entry that is being applied, or between entries that of the next. */
+    public long getEntryIndex() {
+        return appliedIndex + 1;
     }
 
     public long getChain() {
@@ -417,7 +427,7 @@ public final class RangeState {
                 deferredDrops.addDrop(
                         requireNonNull(oldSchema.findBaseTable(tableId)).getTable(),
                         table.getTable(),
-                        position.index() + 1);
+                        appliedIndex + 1);
             }
         }
         deferredDrops.removeDueDrops(schema.getSchema(), intents).forEach(this::startSweep);
@@ -450,7 +460,7 @@ public final class RangeState {
         if (isDeferred) {
             mayHaveDeferredChanges = true;
             deferredTruncations.addTruncations(List.of(new DeferredTruncations.Truncation(
-                    streamId, oldTableId, newTableId, position.index() + 1, false, null)));
+                    streamId, oldTableId, newTableId, appliedIndex + 1, false, null)));
             deferredTruncations.markMissingChanges(schema, intents, pendingWork);
         }
         return isDeferred;
@@ -496,7 +506,9 @@ public final class RangeState {
     }
 
     public void setEntryFormat(EntryFormat format) {
-        entryFormat = format;
+        if (entryFormat != format) {
+            entryFormat = format;
+        }
     }
 
     /**
@@ -521,8 +533,12 @@ public final class RangeState {
 
     /** @param recentWriteEncoding that of the {@link EntryChanges#recentWrite}, if there is one */
     public void addEntry(Entry entry, EntryChanges changes, ByteSlice recentWriteEncoding) {
-        position = position.advance(entry);
-        needsCheckpoint |= entry.type() == EntryType.MEMBERSHIP;
+        if (entry.type() == EntryType.MEMBERSHIP) {
+            membership = getPosition().advance(entry).membership();
+            needsCheckpoint = true;
+        }
+        appliedIndex = entry.index();
+        appliedTerm = entry.term();
         addChanges(changes, recentWriteEncoding);
         mayHaveUnfinishedWork = mayHaveUnfinishedWork && hasUnfinishedWork();
     }
@@ -533,16 +549,17 @@ public final class RangeState {
 
     private void replayRecord(byte[] encodedRecord) {
         ChangeLogRecord record = ChangeLogRecord.decode(encodedRecord);
-        if (record.firstIndex() != position.index() + 1) {
+        if (record.firstIndex() != appliedIndex + 1) {
             throw new CorruptionException("the change log of range " + keyspace.range() + " continues at index "
-                    + record.firstIndex() + " after index " + position.index());
+                    + record.firstIndex() + " after index " + appliedIndex);
         }
         for (EntryChanges changes : record.entries()) {
             RecentWrite write = changes.recentWrite();
             addChanges(changes, write == null ? new ByteSlice() : new ByteSlice(write.toBytes()));
         }
         record.listIntentChanges().forEach(intents::replayChanges);
-        position = new AppliedPosition(record.getLastIndex(), record.lastTerm(), position.membership());
+        appliedIndex = record.getLastIndex();
+        appliedTerm = record.lastTerm();
         leaderTimeMicros = record.leaderTimeMicros();
         entryTimestampMicros = record.lastTimestampMicros();
         changeLogBytes += encodedRecord.length;

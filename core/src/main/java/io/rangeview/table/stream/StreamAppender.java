@@ -138,6 +138,6 @@ public final class StreamAppender {
     }
 
     private long getEntryIndex() {
-        return state.getPosition().index() + 1;
+        return state.getEntryIndex();
     }
 }

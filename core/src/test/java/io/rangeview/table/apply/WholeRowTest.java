@@ -25,15 +25,22 @@ final class WholeRowTest {
     void imagesGiveTheRowsLargeCellsViewRowsAndDigestDeltasOfTheWrites() {
         Random random = new Random(1);
         for (int step = 0; step < 2000; step++) {
-            for (RowChange change : source.applyBatch(source.encodeRandomWrite(random))
+            List<RowChange> changes = source.applyBatch(source.encodeRandomWrite(random))
                     .record()
                     .entries()
                     .getFirst()
-                    .rowChanges()) {
-                assertThat(mirrorRecord(change.rowKey()))
-                        .map(RowChange::toBytes)
-                        .containsExactly(change.toBytes());
-            }
+                    .rowChanges();
+
+            // The mirror derives its expiry index itself.
+            List<RowChange> mirroredChanges = changes.stream()
+                    .filter(change -> RowKeys.getTableId(change.rowKey()) == TestRange.TABLE_ID)
+                    .flatMap(change -> mirrorRecord(change.rowKey()).stream())
+                    .toList();
+
+            assertThat(mirroredChanges)
+                    .map(RowChange::toBytes)
+                    .containsExactlyElementsOf(
+                            changes.stream().map(RowChange::toBytes).toList());
 
             for (Family family : List.of(Family.ROWS, Family.LARGE_CELLS)) {
                 assertThat(TestRange.dumpFamily(mirror.baseStore, family))
