@@ -1,5 +1,7 @@
 package io.rangeview.repair;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.rangeview.metrics.LargestPartitions;
 import io.rangeview.metrics.PartitionSizeCollector;
 import io.rangeview.repair.digest.ReplicaDigests;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * snapshot is not the first to meet its damage.
  */
 final class BaseScrub {
+private static final Logger LOGGER = LoggerFactory.getLogger(BaseScrub.class);
+
+
     private final ShardRuntime runtime;
     private final ScrubPacer pacer;
     private final LargestPartitions largestPartitions;
@@ -52,8 +57,9 @@ final class BaseScrub {
         DRIFTED,
         /** The rows match the replica's own digests, but no other voter has confirmed its delta chain. */
         UNCONFIRMED,
-        NOT_SERVING
-    }
+/** The replicas agree on partial rows that differ from their base rows. Unless it is a dry run, the leader replaces them. */
+WRONG_PARTIAL_ROWS,
+NOT_SERVING }
 
     /** @param unreplacedDamage null, or the known damage of a drifted replica that has found no source */
     record Result(
@@ -104,7 +110,9 @@ final class BaseScrub {
             return;
         }
         SegmentDigests digests = new SegmentDigests(views, layout);
-        readChunk(scan, digests, outcome -> {
+        PartialRowAudit audit = new PartialRowAudit(scan.getState());
+readChunk(scan, digests, audit, scanOutcome -> {
+Outcome outcome = scanOutcome == Outcome.CLEAN && driftedTableIds.isEmpty() ? finishAudit(audit) : scanOutcome;
             for (int tableId : driftedTableIds) {
                 RangeSchema schema = scan.getState().getSchema();
                 Stream.concat(schema.getViewsOf(tableId).stream(), schema.getViewsDerivedFrom(tableId).stream())
@@ -117,8 +125,17 @@ final class BaseScrub {
         });
     }
 
-    /** {@code callback} gets the outcome for everything but {@link #driftedTableIds}. */
-    private void readChunk(RangeScan scan, SegmentDigests digests, Consumer<Outcome> callback) {
+    private Outcome finishAudit(PartialRowAudit audit) {
+ List<Integer> viewIds = audit.listWrongViewIds();
+ for (int viewId : viewIds) {
+  LOGGER.warn("In range {}, the partial rows of view {} differ from the rows of its table", replica.getRange(), viewId);
+  if (!isDryRun) { replica.getProposer().proposeSweepRestart(viewId); }
+ }
+ return viewIds.isEmpty() ? Outcome.CLEAN : Outcome.WRONG_PARTIAL_ROWS;
+}
+
+/** {@code callback} gets the outcome for everything but {@link #driftedTableIds}. */
+    private void readChunk(RangeScan scan, SegmentDigests digests, PartialRowAudit audit, Consumer<Outcome> callback) {
         long nowMicros = runtime.clusterClock().getTimeMicros();
         RangeScan.RowVisitor visitor = (key, record, row, loader) -> {
             if (row.isLive()) {
@@ -126,6 +143,7 @@ final class BaseScrub {
                     partitionSizes.addRow(key, key.length + row.getValueBytes());
                 }
                 addViewRows(scan.getState().getSchema(), key, row, loader, digests);
+audit.addRow(key, row, loader);
             } else if (expiredKeys.size() < Command.MAX_PURGED_KEYS && hasExpiredTombstone(key, record, nowMicros)) {
                 expiredKeys.add(key);
             }
@@ -140,7 +158,7 @@ final class BaseScrub {
                             purgeTombstones();
                             pacer.paceChunk(scan.getScannedBytes() - startBytes, () -> {
                                 if (Boolean.TRUE.equals(hasMore.value()) && !replica.isClosed()) {
-                                    readChunk(scan, digests, callback);
+                                    readChunk(scan, digests, audit, callback);
                                 } else if (isDryRun && scan.hasRemainingTables() && !replica.isClosed()) {
                                     driftedTableIds.add(scan.skipTable());
                                     // The later tables keep their marks until the scan has passed them.
@@ -148,7 +166,7 @@ final class BaseScrub {
                                     scan.getState().getSchema().listBaseTableIds().stream()
                                             .filter(replica::isMarkedAsDrifted)
                                             .forEach(markedTableIds::add);
-                                    replica.storeDriftMarks(markedTableIds, () -> readChunk(scan, digests, callback));
+                                    replica.storeDriftMarks(markedTableIds, () -> readChunk(scan, digests, audit, callback));
                                 } else {
                                     scan.close();
                                     finishScan(scan.getState(), hasMore.driftCause(), callback);

@@ -73,7 +73,12 @@ public final class BaseScrubber implements DigestProvider, ReplicaObserver {
             return;
         }
         ScrubbedReplica scrubbed = scrubbedReplicas.computeIfAbsent(replica, this::startHistory);
-        scrubbed.runningScrubCount++;
+        if (scrubbed.lastOutcome == BaseScrub.Outcome.WRONG_PARTIAL_ROWS && !replica.getPendingWork().sweptViewIds().isEmpty()) {
+ // The views keep the wrong totals until the sweep has ended.
+ callback.accept(new BaseScrub.Result(scrubbed.lastOutcome, 0));
+ return;
+}
+scrubbed.runningScrubCount++;
         new BaseScrub(runtime, pacer, largestPartitions, replica, scrubbed.digests, isDryRun).start(result -> {
             scrubbed.runningScrubCount--;
             scrubbed.lastOutcome = result.outcome();
@@ -92,7 +97,7 @@ public final class BaseScrubber implements DigestProvider, ReplicaObserver {
         ScrubbedReplica scrubbed = scrubbedReplicas.get(replica);
         BaseScrub.Outcome lastOutcome = scrubbed == null ? BaseScrub.Outcome.CLEAN : scrubbed.lastOutcome;
         boolean isUseful = (scrubbed == null || scrubbed.runningScrubCount == 0)
-                && !(isDryRun && lastOutcome == BaseScrub.Outcome.DRIFTED);
+                && !(isDryRun && (lastOutcome == BaseScrub.Outcome.DRIFTED || lastOutcome == BaseScrub.Outcome.WRONG_PARTIAL_ROWS));
         if (isUseful && requestedScrubs.putIfAbsent(replica, isDryRun) == null && requestedScrubs.size() == 1) {
             runtime.loop().execute(this::startRequestedScrub);
         }

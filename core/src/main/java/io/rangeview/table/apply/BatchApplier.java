@@ -270,7 +270,8 @@ public final class BatchApplier {
             }
             case Command.SetSchema setSchema -> applySchema(setSchema.schema());
             case Command.ContinueSweep _ -> createCleaner().continueSweep();
-            case Command.ExpireRows _ -> expireRows();
+            case Command.RestartSweep restart -> state.restartAggregateSweep(restart.viewId());
+case Command.ExpireRows _ -> expireRows();
             case Command.PurgeTombstones purge -> createCleaner().purgeTombstones(purge.keys());
         }
         return outcome;

@@ -232,7 +232,10 @@ public final class WriteProposer {
         }
     }
 
-    /** Proposes the node's schema if the range has an older one, and the next steps of the range's pending work. */
+    /** Does nothing unless this replica leads. */
+public void proposeSweepRestart(int viewId) { if (canPropose()) { propose(Command.encodeRestartSweep(getLeaderTimeMicros(), viewId)); } }
+
+/** Proposes the node's schema if the range has an older one, and the next steps of the range's pending work. */
     void proposeMaintenance() {
         if (canPropose()) {
             proposeSchema(false);

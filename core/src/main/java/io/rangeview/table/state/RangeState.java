@@ -384,10 +384,8 @@ public final class RangeState {
         needsCheckpoint = true;
     }
 
-    /** Makes later steps replace the partial rows of an aggregate view by new ones. */
-    public void restartAggregateSweep(int viewId) {
-        int tableId = InternalTables.getPartialTableId(viewId);
-        setSweep(tableId, keyspace.getRowKeys(tableId));
+    /** Makes later steps replace the partial rows of an aggregate view by new ones, unless it has been dropped. */
+public void restartAggregateSweep(int viewId) { int tableId = InternalTables.getPartialTableId(viewId); if (schema.findAggregate(viewId) != null) { setSweep(tableId, keyspace.getRowKeys(tableId)); }
     }
 
     public void setNextExpirySeconds(long seconds) {

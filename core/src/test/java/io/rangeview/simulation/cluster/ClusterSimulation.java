@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>With {@link Workload#LEDGER} it also checks {@link AccountHistory}, {@link LeaseHistory} and {@link StoredLedger}, and
- * with {@link Workload#TRANSACTIONS} strict serializability. {@link IndexClients} has its own checks.
+ * with {@link Workload#TRANSACTIONS} strict serializability. {@link IndexClients} and {@link TotalsClients} have their own checks.
  */
 final class ClusterSimulation {
     private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
@@ -64,6 +64,7 @@ final class ClusterSimulation {
     private final @Nullable PipelineClients pipelineClients;
     private final @Nullable ExpiryClients expiryClients;
     private final @Nullable CutClient cutClient;
+private final @Nullable TotalsClients totalsClients;
     private int chunkDivisor;
     private boolean startsWithSurvivor;
 
@@ -106,7 +107,8 @@ final class ClusterSimulation {
                 ? new ExpiryClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
         this.cutClient = workload == Workload.CUTS ? new CutClient(cluster, clients) : null;
-        this.counterClients = workload == Workload.COUNTERS
+        this.totalsClients = workload == Workload.TOTALS ? new TotalsClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
+this.counterClients = workload == Workload.COUNTERS
                 ? new CounterClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
         this.transactionClients = workload == Workload.TRANSACTIONS || workload == Workload.ARCHIVE
@@ -194,6 +196,7 @@ final class ClusterSimulation {
         if (cutClient != null) {
             cutClient.start();
         }
+if (totalsClients != null) { operator.changeSchema(TotalsClients::addTables); waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1); totalsClients.start(); }
     }
 
     private void startStream(Operator operator, StreamClients stream) {
@@ -286,6 +289,7 @@ final class ClusterSimulation {
         if (cutClient != null) {
             cutClient.stop();
         }
+if (totalsClients != null) { totalsClients.stop(); }
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
@@ -303,6 +307,7 @@ final class ClusterSimulation {
         if (indexClients != null) {
             indexClients.checkStoredIndexes();
         }
+if (totalsClients != null) { totalsClients.checkStoredViews(); }
         if (counterClients != null) {
             counterClients.checkAllSums();
             checkAllRequestsAnswered();

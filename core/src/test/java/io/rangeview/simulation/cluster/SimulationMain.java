@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class SimulationMain {
     private static final String USAGE = """
             usage: scripts/simulate --scenario NAME --seed N [--workload NAME] [--log-level debug]
-                   scripts/simulate [--scenario NAME] [--workload shipments|ledger|transactions|counters|indexes|stream|archive|pipelines|expiries|cuts] [--first-seed N] [--count N] [--threads N]""";
+                   scripts/simulate [--scenario NAME] [--workload shipments|ledger|transactions|counters|indexes|stream|archive|pipelines|expiries|cuts|totals] [--first-seed N] [--count N] [--threads N]""";
     private static final Set<String> OPTION_NAMES =
             Set.of("--scenario", "--workload", "--seed", "--log-level", "--first-seed", "--count", "--threads");
 

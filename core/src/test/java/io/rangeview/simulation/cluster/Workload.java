@@ -21,5 +21,6 @@ enum Workload {
     /** As {@link #SHIPMENTS}, and the {@link ExpiryClients}. */
     EXPIRIES,
     /** As {@link #SHIPMENTS}, and the {@link CutClient}. */
-    CUTS
-}
+    CUTS,
+/** As {@link #SHIPMENTS}, and the {@link TotalsClients}. */
+TOTALS }
