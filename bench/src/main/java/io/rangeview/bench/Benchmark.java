@@ -117,6 +117,9 @@ public final class Benchmark {
             createSchema();
         }
         Arrays.stream(ShipmentView.values()).forEach(workload::markViewBuilt);
+        if (options.hasTotalsView()) {
+            workload.createTotalsView();
+        }
         barrier.exchangeMessages("ready", "");
     }
 

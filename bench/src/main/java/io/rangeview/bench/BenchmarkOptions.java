@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param inFlightLimits as {@code durations}; empty selects the default of the open or closed loop
  * @param manifestPagePercents as {@code durations}, the share of the pages that also select the manifest
  * @param lagSampleCount the number of lag probes to aim for in each measurement
+ * @param hasTotalsView whether a third view has the totals of each depot
  * @param serverPids the local processes whose CPU time is measured; may be empty
  * @param deviceDirectory the sysfs directory of the local block device whose traffic is measured, if any
  */
@@ -34,6 +35,7 @@ public record BenchmarkOptions(
         List<Integer> manifestPagePercents,
         int lagSampleCount,
         boolean isSerialReadEnabled,
+        boolean hasTotalsView,
         List<Long> serverPids,
         @Nullable Path deviceDirectory) {
 
@@ -45,6 +47,10 @@ public record BenchmarkOptions(
         serverPids = serverPids.stream().distinct().toList();
         if (rates.isEmpty() || rates.getFirst() instanceof Rate.Relative) {
             throw new IllegalArgumentException("the first rate must be max or a number of writes a second");
+        }
+        if (hasTotalsView && run.share().clientCount() > 1) {
+            throw new IllegalArgumentException(
+                    "only a single client can check totals, because they include the rows of all");
         }
         if (warmUp.isNegative()) {
             throw new IllegalArgumentException("warmUp must not be negative, got " + warmUp.toSeconds() + " s");

@@ -52,8 +52,11 @@ public record BaseRepairPhase(
                                             ? new Attempt(unitIds, null)
                                             : awaitReplacement(range, result.unreplacedDamage()));
                         }
-                        case WRONG_PARTIAL_ROWS -> { findings.addDriftedBaseRange(range); callback.accept(specification.isDryRun() ? new Attempt(unitIds, null) : Attempt.WAITING); }
-case UNCONFIRMED -> callback.accept(createStall(range));
+                        case WRONG_PARTIAL_ROWS -> {
+                            findings.addDriftedBaseRange(range);
+                            callback.accept(specification.isDryRun() ? new Attempt(unitIds, null) : Attempt.WAITING);
+                        }
+                        case UNCONFIRMED -> callback.accept(createStall(range));
                         case NOT_SERVING -> checkOtherReplicas(range, callback);
                     }
                 });

@@ -1,7 +1,5 @@
 package io.rangeview.repair;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.rangeview.metrics.LargestPartitions;
 import io.rangeview.metrics.PartitionSizeCollector;
 import io.rangeview.repair.digest.ReplicaDigests;
@@ -29,6 +27,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One scan of a base replica's stored rows. They are clean if they match the replica's table digests and its delta
@@ -37,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot is not the first to meet its damage.
  */
 final class BaseScrub {
-private static final Logger LOGGER = LoggerFactory.getLogger(BaseScrub.class);
-
+    private static final Logger LOGGER = LoggerFactory.getLogger(BaseScrub.class);
 
     private final ShardRuntime runtime;
     private final ScrubPacer pacer;
@@ -57,9 +56,10 @@ private static final Logger LOGGER = LoggerFactory.getLogger(BaseScrub.class);
         DRIFTED,
         /** The rows match the replica's own digests, but no other voter has confirmed its delta chain. */
         UNCONFIRMED,
-/** The replicas agree on partial rows that differ from their base rows. Unless it is a dry run, the leader replaces them. */
-WRONG_PARTIAL_ROWS,
-NOT_SERVING }
+        /** The replicas agree on partial rows that differ from their base rows. Unless it is a dry run, the leader replaces them. */
+        WRONG_PARTIAL_ROWS,
+        NOT_SERVING
+    }
 
     /** @param unreplacedDamage null, or the known damage of a drifted replica that has found no source */
     record Result(
@@ -111,8 +111,9 @@ NOT_SERVING }
         }
         SegmentDigests digests = new SegmentDigests(views, layout);
         PartialRowAudit audit = new PartialRowAudit(scan.getState());
-readChunk(scan, digests, audit, scanOutcome -> {
-Outcome outcome = scanOutcome == Outcome.CLEAN && driftedTableIds.isEmpty() ? finishAudit(audit) : scanOutcome;
+        readChunk(scan, digests, audit, scanOutcome -> {
+            Outcome outcome =
+                    scanOutcome == Outcome.CLEAN && driftedTableIds.isEmpty() ? finishAudit(audit) : scanOutcome;
             for (int tableId : driftedTableIds) {
                 RangeSchema schema = scan.getState().getSchema();
                 Stream.concat(schema.getViewsOf(tableId).stream(), schema.getViewsDerivedFrom(tableId).stream())
@@ -126,15 +127,20 @@ Outcome outcome = scanOutcome == Outcome.CLEAN && driftedTableIds.isEmpty() ? fi
     }
 
     private Outcome finishAudit(PartialRowAudit audit) {
- List<Integer> viewIds = audit.listWrongViewIds();
- for (int viewId : viewIds) {
-  LOGGER.warn("In range {}, the partial rows of view {} differ from the rows of its table", replica.getRange(), viewId);
-  if (!isDryRun) { replica.getProposer().proposeSweepRestart(viewId); }
- }
- return viewIds.isEmpty() ? Outcome.CLEAN : Outcome.WRONG_PARTIAL_ROWS;
-}
+        List<Integer> viewIds = audit.listWrongViewIds();
+        for (int viewId : viewIds) {
+            LOGGER.warn(
+                    "In range {}, the partial rows of view {} differ from the rows of its table",
+                    replica.getRange(),
+                    viewId);
+            if (!isDryRun) {
+                replica.getProposer().proposeSweepRestart(viewId);
+            }
+        }
+        return viewIds.isEmpty() ? Outcome.CLEAN : Outcome.WRONG_PARTIAL_ROWS;
+    }
 
-/** {@code callback} gets the outcome for everything but {@link #driftedTableIds}. */
+    /** {@code callback} gets the outcome for everything but {@link #driftedTableIds}. */
     private void readChunk(RangeScan scan, SegmentDigests digests, PartialRowAudit audit, Consumer<Outcome> callback) {
         long nowMicros = runtime.clusterClock().getTimeMicros();
         RangeScan.RowVisitor visitor = (key, record, row, loader) -> {
@@ -143,7 +149,7 @@ Outcome outcome = scanOutcome == Outcome.CLEAN && driftedTableIds.isEmpty() ? fi
                     partitionSizes.addRow(key, key.length + row.getValueBytes());
                 }
                 addViewRows(scan.getState().getSchema(), key, row, loader, digests);
-audit.addRow(key, row, loader);
+                audit.addRow(key, row, loader);
             } else if (expiredKeys.size() < Command.MAX_PURGED_KEYS && hasExpiredTombstone(key, record, nowMicros)) {
                 expiredKeys.add(key);
             }
@@ -166,7 +172,8 @@ audit.addRow(key, row, loader);
                                     scan.getState().getSchema().listBaseTableIds().stream()
                                             .filter(replica::isMarkedAsDrifted)
                                             .forEach(markedTableIds::add);
-                                    replica.storeDriftMarks(markedTableIds, () -> readChunk(scan, digests, audit, callback));
+                                    replica.storeDriftMarks(
+                                            markedTableIds, () -> readChunk(scan, digests, audit, callback));
                                 } else {
                                     scan.close();
                                     finishScan(scan.getState(), hasMore.driftCause(), callback);

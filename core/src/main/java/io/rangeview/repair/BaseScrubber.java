@@ -73,12 +73,13 @@ public final class BaseScrubber implements DigestProvider, ReplicaObserver {
             return;
         }
         ScrubbedReplica scrubbed = scrubbedReplicas.computeIfAbsent(replica, this::startHistory);
-        if (scrubbed.lastOutcome == BaseScrub.Outcome.WRONG_PARTIAL_ROWS && !replica.getPendingWork().sweptViewIds().isEmpty()) {
- // The views keep the wrong totals until the sweep has ended.
- callback.accept(new BaseScrub.Result(scrubbed.lastOutcome, 0));
- return;
-}
-scrubbed.runningScrubCount++;
+        if (scrubbed.lastOutcome == BaseScrub.Outcome.WRONG_PARTIAL_ROWS
+                && !replica.getPendingWork().sweptViewIds().isEmpty()) {
+            // The views keep the wrong totals until the sweep has ended.
+            callback.accept(new BaseScrub.Result(scrubbed.lastOutcome, 0));
+            return;
+        }
+        scrubbed.runningScrubCount++;
         new BaseScrub(runtime, pacer, largestPartitions, replica, scrubbed.digests, isDryRun).start(result -> {
             scrubbed.runningScrubCount--;
             scrubbed.lastOutcome = result.outcome();
@@ -97,7 +98,9 @@ scrubbed.runningScrubCount++;
         ScrubbedReplica scrubbed = scrubbedReplicas.get(replica);
         BaseScrub.Outcome lastOutcome = scrubbed == null ? BaseScrub.Outcome.CLEAN : scrubbed.lastOutcome;
         boolean isUseful = (scrubbed == null || scrubbed.runningScrubCount == 0)
-                && !(isDryRun && (lastOutcome == BaseScrub.Outcome.DRIFTED || lastOutcome == BaseScrub.Outcome.WRONG_PARTIAL_ROWS));
+                && !(isDryRun
+                        && (lastOutcome == BaseScrub.Outcome.DRIFTED
+                                || lastOutcome == BaseScrub.Outcome.WRONG_PARTIAL_ROWS));
         if (isUseful && requestedScrubs.putIfAbsent(replica, isDryRun) == null && requestedScrubs.size() == 1) {
             runtime.loop().execute(this::startRequestedScrub);
         }

@@ -55,8 +55,9 @@ public final class PartialRowAudit {
 
     /** Returns the views whose partial rows differ from the base rows. Call it after the last row. */
     public List<Integer> listWrongViewIds() {
-        return differencesByViewId.keySet().stream()
-                .filter(viewId -> !differencesByViewId.get(viewId).isZero() && !isSweepAtStart(viewId))
+        return differencesByViewId.entrySet().stream()
+                .filter(entry -> !entry.getValue().isZero() && !isSweepAtStart(entry.getKey()))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 

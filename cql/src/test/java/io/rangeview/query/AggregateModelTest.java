@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * After random writes with TTLs, each statement on an aggregate view returns what it does on a table that holds the totals, which the test computes from a
+ * After random writes with TTLs, each statement on an aggregate view returns what it does on a plain view that holds the totals, which the test computes from a
  * {@code SELECT} of the base rows.
  */
 class AggregateModelTest {
@@ -37,6 +37,8 @@ class AggregateModelTest {
             "SELECT depot, sum(parcels), max(grams) FROM @ GROUP BY depot",
             "SELECT * FROM @ WHERE token(depot) > token(1)",
             "SELECT * FROM @ WHERE depot = 1",
+            "SELECT * FROM @ WHERE depot = 1 AND status IS NULL ALLOW FILTERING",
+            "SELECT * FROM @ WHERE depot = 1 AND status < 2",
             "SELECT * FROM @ WHERE depot = 1 AND status = 2",
             "SELECT * FROM @ WHERE depot = 1 ORDER BY status ASC",
             "SELECT * FROM @ WHERE depot = 2 ORDER BY status DESC",
@@ -52,21 +54,27 @@ class AggregateModelTest {
             + " PRIMARY KEY (id, leg))");
 
     static LongStream listSeeds() {
-        return LongStream.range(0, 36);
+        return LongStream.range(0, 48);
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void viewEqualsTableOfTotals(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        String filter = "depot IS NOT NULL AND status IS NOT NULL" + FILTERS.get((int) seed % FILTERS.size());
+        boolean isStatusNullable = seed / FILTERS.size() % 2 == 1;
+        String filter = "depot IS NOT NULL" + (isStatusNullable ? "" : " AND status IS NOT NULL")
+                + FILTERS.get((int) seed % FILTERS.size());
         String order = " WITH CLUSTERING ORDER BY (status " + (random.nextBoolean() ? "ASC" : "DESC") + ")";
         applyWrites(random, random.nextInt(2) * 80);
         fixture.executeQuery("CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS parcels, count(weight) AS weighed,"
                 + " count(tags) AS tagged, sum(weight) AS grams, sum(size) AS bytes, sum(price) AS cost FROM shipments"
                 + " WHERE " + filter + " GROUP BY status, depot PRIMARY KEY (depot, status)" + order);
-        fixture.executeQuery("CREATE TABLE expected (depot int, status int, parcels bigint, weighed bigint,"
-                + " tagged bigint, grams bigint, bytes varint, cost decimal, PRIMARY KEY (depot, status))" + order);
+        // A table's key cannot be null, so a view without aggregates presents the expected rows.
+        fixture.executeQuery("CREATE TABLE groups (depot int, number int, status int, parcels bigint, weighed bigint,"
+                + " tagged bigint, grams bigint, bytes varint, cost decimal, PRIMARY KEY (depot, number))");
+        fixture.executeQuery("CREATE MATERIALIZED VIEW expected AS SELECT * FROM groups"
+                + (isStatusNullable ? "" : " WHERE status IS NOT NULL") + " PRIMARY KEY (depot, status, number)"
+                + order);
 
         int groupCount = 0;
         for (int round = 0; round < 12; round++) {
@@ -74,9 +82,12 @@ class AggregateModelTest {
             fixture.database.advanceTime(Duration.ofSeconds(random.nextInt(4)));
             groupCount += storeExpectedTotals(filter);
             for (String query : QUERIES) {
-                assertThat(fixture.selectAllPages(query.replace("@", "totals"), random.nextInt(1, 8)))
+                assertThat(fixture.selectAllPages(
+                                query.replace("* FROM", COLUMNS + " FROM").replace("@", "totals"),
+                                random.nextInt(1, 8)))
                         .as("%s in round %d", query, round)
-                        .isEqualTo(fixture.selectRows(query.replace("@", "expected")));
+                        .isEqualTo(fixture.selectRows(
+                                query.replace("* FROM", COLUMNS + " FROM").replace("@", "expected")));
             }
             String sortedQuery = "SELECT status FROM @ WHERE depot IN (0, 1, 2) ORDER BY status DESC LIMIT 7";
             assertThat(fixture.selectRows(sortedQuery.replace("@", "totals")))
@@ -120,13 +131,14 @@ class AggregateModelTest {
             case 4 -> "price = " + BigDecimal.valueOf(random.nextInt(-999, 999), random.nextInt(-3, 5));
             case 5, 6 -> "tags += {" + random.nextInt(2) + "}";
             case 7 -> "holder = 1";
-            default -> List.of("depot", "weight", "price", "tags", "holder").get(random.nextInt(5)) + " = null";
+            default ->
+                List.of("depot", "status", "weight", "price", "tags", "holder").get(random.nextInt(6)) + " = null";
         };
     }
 
     /** Returns the number of groups. */
     private int storeExpectedTotals(String filter) {
-        fixture.executeQuery("DELETE FROM expected WHERE depot IN (0, 1, 2)");
+        fixture.executeQuery("DELETE FROM groups WHERE depot IN (0, 1, 2)");
         Map<List<Object>, List<List<Object>>> rowsByGroup = fixture
                 .selectRows("SELECT depot, status, weight, size, price, toJson(tags) FROM shipments WHERE " + filter
                         + " ALLOW FILTERING")
@@ -140,7 +152,8 @@ class AggregateModelTest {
             values.add(sumColumn(rows, 2));
             values.add(sumColumn(rows, 3));
             values.add(sumColumn(rows, 4));
-            fixture.executeQuery("INSERT INTO expected (" + COLUMNS + ") VALUES ("
+            fixture.executeQuery("INSERT INTO groups (number, " + COLUMNS + ") VALUES ("
+                    + Objects.requireNonNullElse(group.get(1), -1) + ", "
                     + values.stream().map(String::valueOf).collect(Collectors.joining(", ")) + ")");
         });
         return rowsByGroup.size();

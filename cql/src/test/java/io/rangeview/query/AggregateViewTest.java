@@ -93,6 +93,21 @@ class AggregateViewTest {
     }
 
     @Test
+    void expiryMovesRowToTheNullGroup() {
+        fixture.executeQuery(TOTALS.replace(" AND status IS NOT NULL", ""));
+        insertRow(1, "oslo", "new", 1);
+        insertRow(2, "oslo", "new", 2);
+        fixture.executeQuery("UPDATE shipments USING TTL 5 SET status = 'held' WHERE id = 2 AND leg = 0");
+        assertThat(fixture.selectValues("SELECT status FROM totals")).containsExactly("held", "new");
+
+        fixture.database.advanceTime(Duration.ofSeconds(5));
+
+        assertThat(selectTotals()).containsExactly(createRow("oslo", null, 2L, 1L), createRow("oslo", "new", 1L, 1L));
+        assertThat(fixture.selectValues("SELECT grams FROM totals WHERE depot = 'oslo' AND status IS NULL"))
+                .containsExactly(2L);
+    }
+
+    @Test
     void staticCellsAreNoRow() {
         fixture.executeQuery("CREATE MATERIALIZED VIEW legs AS SELECT count(*) AS legs FROM shipments GROUP BY id"
                 + " PRIMARY KEY (id)");

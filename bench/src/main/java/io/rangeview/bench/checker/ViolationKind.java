@@ -21,5 +21,7 @@ public enum ViolationKind {
     /** A page is out of clustering order, or has rows that the query excludes. */
     MALFORMED_PAGE,
     /** A view and the base table disagree on a write whose outcome the client does not know. */
-    VIEW_DIFFERS_FROM_BASE
+    VIEW_DIFFERS_FROM_BASE,
+    /** A count or sum is outside what the writes allow. */
+    WRONG_TOTAL
 }

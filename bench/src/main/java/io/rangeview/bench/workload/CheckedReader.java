@@ -31,7 +31,7 @@ public final class CheckedReader {
     public static final Duration MAX_VIEW_STALENESS = Duration.ofSeconds(10);
 
     /** An answer that takes longer is counted as failed, because its part of the completion log may be gone. */
-    private static final Duration MAX_CHECKED_READ_DURATION = CompletionLog.RETENTION.minusSeconds(15);
+    static final Duration MAX_CHECKED_READ_DURATION = CompletionLog.RETENTION.minusSeconds(15);
 
     enum ViewReadKind {
         PAGE("page read"),

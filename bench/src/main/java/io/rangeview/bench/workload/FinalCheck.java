@@ -27,7 +27,7 @@ final class FinalCheck {
         this.violations = new ViolationCollector(state.getViolations());
     }
 
-    FinalCheckResult compareTables(long lastWriteNanos) {
+    FinalCheckResult compareTables(long lastWriteNanos, @Nullable TotalsReader totalsReader) {
         long startNanos = System.nanoTime();
         ScanChecker base = checkTable(null);
         state.getHistoryWriter().recordScanEnd();
@@ -37,6 +37,9 @@ final class FinalCheck {
                 checkTable(view).compareWithBase(base, this::readBaseRow);
                 state.getHistoryWriter().recordScanEnd();
             }
+        }
+        if (totalsReader != null) {
+            rowCountsByTable.put(Workload.TOTALS_VIEW_NAME, totalsReader.checkFinalTotals(violations));
         }
         double elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3;
         return new FinalCheckResult(elapsedSeconds, rowCountsByTable, violations.getViolations());

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the {@code nilo} workload through the stock Java driver. {@code docs/benchmark.md} defines it. */
 public final class NiloWorkload implements Workload {
@@ -33,6 +34,7 @@ public final class NiloWorkload implements Workload {
     private final List<ShipmentClient> clients = new ArrayList<>();
     private final List<RowSelector> selectors = new ArrayList<>();
     private final List<TrafficGenerator> generators = new CopyOnWriteArrayList<>();
+    private volatile @Nullable TotalsReader totalsReader;
     private boolean isLoaded;
     private long lastWriteNanos = System.nanoTime();
 
@@ -119,6 +121,12 @@ public final class NiloWorkload implements Workload {
     }
 
     @Override
+    public void createTotalsView() {
+        changeSchema(schema.formatCreateTotalsView());
+        totalsReader = new TotalsReader(clients.getFirst(), schema, state);
+    }
+
+    @Override
     public void dropView(ShipmentView view) {
         state.stopReadingView(view);
         changeSchema(schema.formatDropView(view));
@@ -183,6 +191,9 @@ public final class NiloWorkload implements Workload {
                     clients.get(index), state, selectors.get(index), random.split(), options, clients.size()));
         }
         generators.forEach(TrafficGenerator::start);
+        if (totalsReader != null) {
+            totalsReader.startReads();
+        }
     }
 
     @Override
@@ -200,8 +211,11 @@ public final class NiloWorkload implements Workload {
         if (generators.isEmpty()) {
             return;
         }
-        generators.forEach(TrafficGenerator::requestStop);
+        requestStop();
         try {
+            if (totalsReader != null) {
+                totalsReader.waitUntilIdle();
+            }
             for (TrafficGenerator generator : generators) {
                 generator.waitUntilIdle();
             }
@@ -211,6 +225,13 @@ public final class NiloWorkload implements Workload {
         generators.clear();
         lastWriteNanos = System.nanoTime();
         state.throwIfClientFailed();
+    }
+
+    private void requestStop() {
+        generators.forEach(TrafficGenerator::requestStop);
+        if (totalsReader != null) {
+            totalsReader.requestStop();
+        }
     }
 
     @Override
@@ -231,12 +252,12 @@ public final class NiloWorkload implements Workload {
     @Override
     public FinalCheckResult runFinalCheck() {
         stopTraffic();
-        return new FinalCheck(clients.getFirst(), schema, state).compareTables(lastWriteNanos);
+        return new FinalCheck(clients.getFirst(), schema, state).compareTables(lastWriteNanos, totalsReader);
     }
 
     @Override
     public void close() {
-        generators.forEach(TrafficGenerator::requestStop);
+        requestStop();
         clients.forEach(client -> client.getSession().forceCloseAsync());
         clients.forEach(client ->
                 client.getSession().closeFuture().toCompletableFuture().join());

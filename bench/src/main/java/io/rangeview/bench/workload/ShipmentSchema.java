@@ -31,6 +31,17 @@ public record ShipmentSchema(String keyspace, Profile profile) {
                 + " PRIMARY KEY (" + keyName + ", shipment_id)";
     }
 
+    /** Cassandra has no such view. */
+    String formatCreateTotalsView() {
+        return "CREATE MATERIALIZED VIEW IF NOT EXISTS " + keyspace + "." + Workload.TOTALS_VIEW_NAME
+                + " AS SELECT depot_id, count(*) AS shipments, sum(weight_grams) AS grams FROM "
+                + getQualifiedName(null) + " WHERE depot_id IS NOT NULL GROUP BY depot_id PRIMARY KEY (depot_id)";
+    }
+
+    String formatTotalsRead() {
+        return "SELECT depot_id, shipments, grams FROM " + keyspace + "." + Workload.TOTALS_VIEW_NAME;
+    }
+
     /** The bind markers are the operation's columns, then the shipment id. */
     String formatWrite(Operation operation) {
         List<ShipmentColumn> columns = getWrittenColumns(operation);

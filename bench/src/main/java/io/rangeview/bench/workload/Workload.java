@@ -19,6 +19,9 @@ public interface Workload extends AutoCloseable {
     /** The name of the base table, without its keyspace. */
     String BASE_TABLE_NAME = ShipmentView.getTableNameOrBase(null);
 
+    /** The name of the view with the count and weight of each depot, without its keyspace. */
+    String TOTALS_VIEW_NAME = "depot_totals";
+
     /** Writes every later request and answer to {@code file}, for {@link HistoryReplay}. {@link #close} completes it. */
     void recordHistory(Path file) throws IOException;
 
@@ -30,6 +33,9 @@ public interface Workload extends AutoCloseable {
 
     /** Creates a view, before or during traffic. It is not read until one of the next two methods is called. */
     void createView(ShipmentView view);
+
+    /** Creates the totals view unless it exists, and returns once it answers. Later traffic and the final check read it. It needs the only client. */
+    void createTotalsView();
 
     /** Stops reading a view and drops it. It may be created again. */
     void dropView(ShipmentView view);

@@ -112,6 +112,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--serial-reads", description = "Also check view reads at SERIAL, which Cassandra lacks.")
     boolean isSerialReadEnabled;
 
+    @Option(names = "--totals", description = "Add a view with the count and weight of each depot, and check it.")
+    boolean hasTotalsView;
+
     @Option(
             names = "--lag-samples",
             paramLabel = "N",
@@ -238,6 +241,7 @@ public final class BenchCommand implements Callable<Integer> {
                 manifestPagePercents,
                 lagSampleCount,
                 isSerialReadEnabled,
+                hasTotalsView,
                 target.getServerPids(),
                 diskDevice == null ? null : Path.of("/sys/class/block", diskDevice));
     }

@@ -84,21 +84,24 @@ final class DemoScenario {
     void runPhases(int writesPerSecond) throws IOException, InterruptedException {
         loadShipments();
         workload.startTraffic(TrafficOptions.ofRate(writesPerSecond));
-        runSteadyTraffic("traffic", writesPerSecond + " writes a second, with checked reads of the driver view");
+        runSteadyTraffic("traffic", writesPerSecond + " writes a second, with checked reads of both views");
         buildViewAndKillNode();
         restoreShare();
         damageRows();
         repairRows();
-        runSteadyTraffic("repaired", "the same traffic, with checked reads of both views");
+        runSteadyTraffic("repaired", "the same traffic, with checked reads of all three views");
         compareWithRecord();
     }
 
     private void loadShipments() {
-        report.beginPhase("load", options.rowCount() + " shipments of 6.7 KB, with the view by driver");
+        report.beginPhase(
+                "load",
+                options.rowCount() + " shipments of 6.7 KB, with the view by driver and the totals of each depot");
         workload.createTable();
         workload.createView(ShipmentView.BY_DRIVER);
         workload.waitUntilViewReadable(ShipmentView.BY_DRIVER, STEP_TIMEOUT);
         workload.markViewBuilt(ShipmentView.BY_DRIVER);
+        workload.createTotalsView();
         var progress = new ProgressPrinter(output);
         workload.loadRows(loadedCount -> progress.reportProgress(loadedCount + " rows loaded"));
         phaseStatistics.takeStatistics();
@@ -138,10 +141,10 @@ final class DemoScenario {
         endTrafficPhase();
     }
 
-    /** Views are listed by ascending id, so the second is the view by depot. */
+    /** Views are listed by ascending id, so the third is the view by depot. */
     private Optional<NodeStatus.View> findBuildingView() {
         return killedNode.createAdminClient().getLocalStatus().views().stream()
-                .skip(1)
+                .skip(2)
                 .findFirst();
     }
 
@@ -173,6 +176,7 @@ final class DemoScenario {
             for (ShipmentView view : ShipmentView.values()) {
                 injectDrift(files, view.getTableName(), DAMAGED_VIEW_ROWS_PER_KIND);
             }
+            injectDrift(files, Workload.TOTALS_VIEW_NAME, DAMAGED_VIEW_ROWS_PER_KIND);
         }
         workload.suspendReads();
         report.printDetail(
@@ -218,7 +222,7 @@ final class DemoScenario {
     }
 
     private void compareWithRecord() throws IOException {
-        report.beginPhase("check", "compare the base table and both views with the client's record");
+        report.beginPhase("check", "compare the base table and the three views with the client's record");
         FinalCheckResult result = workload.runFinalCheck();
         result.rowCountsByTable().forEach((table, rowCount) -> report.printDetail(table + ": " + rowCount + " rows"));
         report.printDetail("a shipment whose driver is null has no row in the view by driver");
@@ -228,8 +232,8 @@ final class DemoScenario {
                 result.rowCountsByTable().values().stream()
                                 .filter(rowCount -> rowCount > 0)
                                 .count()
-                        == 3,
-                "expected rows in the base table and both views, got " + result.rowCountsByTable());
+                        == 4,
+                "expected rows in the base table and the three views, got " + result.rowCountsByTable());
         for (LocalNode node : listSurvivors()) {
             checkCondition(node.findProcess().isPresent(), "node " + node.number() + " exited by itself");
         }

@@ -122,17 +122,21 @@ public final class AggregateFunction {
     /** Returns at least the memory that apply is charged for the removal of the contribution of {@code row}. */
     public long estimateRemovalBytes(BaseRow row) {
         long keyBytes = Math.min(countKeyValueBytes(row.cells()), AggregateLimits.MAX_GROUP_KEY_BYTES);
-        int partialRowCount = row.expiry() == null ? 1 : arguments.length + 2;
+        int partialRowCount = row.expiry() == null ? 1 : arguments.length + 2 * groups.getMaxVersionCount();
         return partialRowCount * (CHARGED_COPY_COUNT * keyBytes + 6 * PartialDeltas.estimateDeltaBytes(this, 0));
     }
 
     /** Adds the contribution of {@code row} to {@code deltas}, or with a {@code sign} of -1 subtracts it. */
     public void addRow(BaseRow row, ValueLoader loader, int sign, PartialDeltas deltas) {
-        if (!groups.matchesRow(row, loader)) {
-            return;
+        if (groups.matchesRow(row, loader)) {
+            for (BaseRow version : groups.listVersions(row, loader)) {
+                addVersion(version, groups.deriveInterval(row, version, loader), loader, sign, deltas);
+            }
         }
+    }
+
+    private void addVersion(BaseRow row, Interval interval, ValueLoader loader, int sign, PartialDeltas deltas) {
         RowImage cells = row.cells();
-        Interval interval = groups.deriveInterval(row, loader);
         byte[] groupKey = groups.deriveGroupKey(row, loader, deltas.getScratch());
         boolean isOversized = groupKey.length > AggregateLimits.MAX_GROUP_KEY_BYTES
                 || countKeyValueBytes(cells) > AggregateLimits.MAX_GROUP_KEY_BYTES;
@@ -161,7 +165,7 @@ public final class AggregateFunction {
         }
     }
 
-    /** The partial rows of one base row. All its intervals have the same start. */
+    /** The partial rows of one base row in one group. All its intervals have the same start. */
     private final class Contribution {
         private final byte[] groupKey;
         private final byte @Nullable [] keyValues;
@@ -245,7 +249,8 @@ public final class AggregateFunction {
     private byte[] encodeKeyValues(RowImage cells, ValueLoader loader) {
         ByteWriter writer = new ByteWriter();
         for (int columnId : keyColumnIds) {
-            writer.writeBytes(cells.loadValue(cells.findIndex(columnId), loader));
+            int cellIndex = cells.findLiveIndex(columnId);
+            writer.writeNullableBytes(cellIndex < 0 ? null : cells.loadValue(cellIndex, loader));
         }
         return writer.toByteArray();
     }

@@ -22,7 +22,7 @@ public final class GroupSum {
     private final Table view;
     private final List<Column> keyColumns;
     private final int[] totalsIndexes;
-    private final List<byte[]> keyValues = new ArrayList<>();
+    private final List<byte @Nullable []> keyValues = new ArrayList<>();
     private Totals totals;
 
     public GroupSum(Table view) {
@@ -46,7 +46,7 @@ public final class GroupSum {
             throw new DecodingException("a partial row has a malformed number: " + failure.getMessage());
         }
         while (keyValues.size() < keyColumns.size() && record.getPosition() < endOffset) {
-            keyValues.add(record.readBytes());
+            keyValues.add(record.readNullableBytes());
         }
     }
 

@@ -8,7 +8,7 @@ import io.rangeview.table.row.PartialRows;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What some base rows add to one partial row. The payload of a partial row is its {@link Totals}, and then each value of the group's key (length and bytes). A
+ * What some base rows add to one partial row. The payload of a partial row is its {@link Totals}, and then each value of the group's key (nullable bytes). A
  * row that has counted only excluded base rows may lack those. CQL takes some values with different bytes for equal, and the partial row keeps the first.
  */
 public final class PartialDelta {

@@ -57,15 +57,18 @@ public final class Totals {
     }
 
     /** Adds each sum of {@code other} times {@code factor}. */
-public void addProduct(Totals other, int factor) {
- for (int index = 0; index < integerParts.length; index++) {
-  long integer = other.integerParts[index];
-  if (other.hasLargePart(index) || integer != (int) integer) { addDecimal(index, other.getSum(index).multiply(BigDecimal.valueOf(factor))); }
-  else { addInteger(index, integer * factor); }
- }
-}
+    public void addProduct(Totals other, int factor) {
+        for (int index = 0; index < integerParts.length; index++) {
+            long integer = other.integerParts[index];
+            if (other.hasLargePart(index) || integer != (int) integer) {
+                addDecimal(index, other.getSum(index).multiply(BigDecimal.valueOf(factor)));
+            } else {
+                addInteger(index, integer * factor);
+            }
+        }
+    }
 
-/** Adds the totals that {@link #writeTo} has written. */
+    /** Adds the totals that {@link #writeTo} has written. */
     public void addEncodedTotals(ByteReader reader) {
         for (int index = 0; index < integerParts.length; index++) {
             long header = reader.readVarLong();

@@ -271,7 +271,7 @@ public final class BatchApplier {
             case Command.SetSchema setSchema -> applySchema(setSchema.schema());
             case Command.ContinueSweep _ -> createCleaner().continueSweep();
             case Command.RestartSweep restart -> state.restartAggregateSweep(restart.viewId());
-case Command.ExpireRows _ -> expireRows();
+            case Command.ExpireRows _ -> expireRows();
             case Command.PurgeTombstones purge -> createCleaner().purgeTombstones(purge.keys());
         }
         return outcome;

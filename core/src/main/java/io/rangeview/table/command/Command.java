@@ -32,7 +32,7 @@ public sealed interface Command {
     int CONTINUE_SWEEP_TAG = 6;
     int FINISH_BATCH_TAG = 7;
     int RUN_INTENT_TAG = 8;
-int RESTART_SWEEP_TAG = 9;
+    int RESTART_SWEEP_TAG = 9;
     int RESTRICTED_WRITE_TAG = 16;
     int UNCERTAIN_WRITE_TAG = 31;
     int MAX_HEADER_BYTES = 48;
@@ -91,9 +91,9 @@ int RESTART_SWEEP_TAG = 9;
     record ContinueSweep(long leaderTimeMicros) implements Command {}
 
     /** Makes a new sweep replace the partial rows of an aggregate view, which a scrub has found to be wrong. */
-record RestartSweep(long leaderTimeMicros, int viewId) implements Command {}
+    record RestartSweep(long leaderTimeMicros, int viewId) implements Command {}
 
-/** Removes expired values from the first rows of the expiry index. */
+    /** Removes expired values from the first rows of the expiry index. */
     record ExpireRows(long leaderTimeMicros) implements Command {}
 
     /**
@@ -173,9 +173,13 @@ record RestartSweep(long leaderTimeMicros, int viewId) implements Command {}
         return startCommand(CONTINUE_SWEEP_TAG, leaderTimeMicros).toByteArray();
     }
 
-    static byte[] encodeRestartSweep(long leaderTimeMicros, int viewId) { return startCommand(RESTART_SWEEP_TAG, leaderTimeMicros).writeVarLong(viewId).toByteArray(); }
+    static byte[] encodeRestartSweep(long leaderTimeMicros, int viewId) {
+        return startCommand(RESTART_SWEEP_TAG, leaderTimeMicros)
+                .writeVarLong(viewId)
+                .toByteArray();
+    }
 
-static byte[] encodeExpireRows(long leaderTimeMicros) {
+    static byte[] encodeExpireRows(long leaderTimeMicros) {
         return startCommand(EXPIRE_TAG, leaderTimeMicros).toByteArray();
     }
 
@@ -203,7 +207,7 @@ static byte[] encodeExpireRows(long leaderTimeMicros) {
                         leaderTimeMicros, reader.hasRemaining() ? reader.readList(ByteReader::readVarInt) : List.of());
             case CONTINUE_SWEEP_TAG -> new ContinueSweep(leaderTimeMicros);
             case RESTART_SWEEP_TAG -> new RestartSweep(leaderTimeMicros, reader.readVarInt());
-case EXPIRE_TAG -> new ExpireRows(leaderTimeMicros);
+            case EXPIRE_TAG -> new ExpireRows(leaderTimeMicros);
             case PURGE_TAG -> new PurgeTombstones(leaderTimeMicros, reader.readList(ByteReader::readBytes));
             default -> throw new DecodingException("unknown command tag " + tag);
         };

@@ -1,5 +1,6 @@
 package io.rangeview.table.read;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.request.ReadRequest;
@@ -13,6 +14,7 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.aggregate.AggregateLimits;
 import io.rangeview.table.aggregate.GroupSum;
+import io.rangeview.table.row.CellSection;
 import io.rangeview.table.row.PartialRows;
 import io.rangeview.table.row.UnprovenExpiryException;
 import java.util.List;
@@ -40,6 +42,9 @@ public final class GroupReader {
     /** The totals are those of this second. */
     private final long readSeconds;
 
+    /** If the time is uncertain, the totals may have to include the seconds up to this one. */
+    private final long lastSeconds;
+
     private @Nullable StoreIterator rows;
     private int examinedCount;
 
@@ -49,7 +54,9 @@ public final class GroupReader {
         this.request = request;
         this.meter = meter;
         this.sum = new GroupSum(view);
-        this.readSeconds = computeReadSeconds(view, request);
+        long minSeconds = request.nowSeconds() - computeMaxLagSeconds(view, request);
+        this.readSeconds = Math.clamp(request.provenSeconds(), minSeconds, request.nowSeconds());
+        this.lastSeconds = Math.max(readSeconds, minSeconds + request.uncertaintySeconds());
     }
 
     /** Reads the first groups of {@code request}, without admission. */
@@ -62,13 +69,10 @@ public final class GroupReader {
      * A large group has an expiry in every second, and any value may have been renewed since the last proof. So a read that tolerates
      * a lag takes the totals of the proven second instead of waiting for the next proof.
      */
-    private static long computeReadSeconds(Table view, ReadRequest request) {
-        if (request.isSerial() || request.uncertaintySeconds() != 0) {
-            return request.nowSeconds();
-        }
-
-        long maxLagSeconds = Math.max(0, TimeUnit.MILLISECONDS.toSeconds(Schema.getMaxStalenessMillis(view)) - 1);
-        return Math.clamp(request.provenSeconds(), request.nowSeconds() - maxLagSeconds, request.nowSeconds());
+    private static long computeMaxLagSeconds(Table view, ReadRequest request) {
+        return request.isSerial()
+                ? 0
+                : Math.max(0, TimeUnit.MILLISECONDS.toSeconds(Schema.getMaxStalenessMillis(view)) - 1);
     }
 
     /** Builds the rows in {@code output}, whose content it replaces. */
@@ -130,13 +134,12 @@ public final class GroupReader {
 
     private void sumGroup(KeyRange groupKeys) {
         sum.startGroup();
-        long lastSeconds = readSeconds + request.uncertaintySeconds();
+
         int skippedCount = 0;
         while (rows != null && PartialRows.hasGroupKey(key, groupKeys.start())) {
             long seconds = PartialRows.getSeconds(key);
             if (seconds <= lastSeconds) {
-                checkSeconds(seconds);
-                sum.addRecord(rows.borrowValue());
+                addRecord(rows.borrowValue(), seconds);
             } else if (++skippedCount == MAX_SKIPPED_RECORDS) {
                 seekToKeys(
                         request.isReversed()
@@ -148,7 +151,10 @@ public final class GroupReader {
         }
     }
 
-    private void checkSeconds(long seconds) {
+    private void addRecord(ByteReader record, long seconds) {
+        if (CellSection.isEmpty(record)) {
+            return; // A row of a cleared segment.
+        }
         if (seconds > readSeconds) {
             throw new RequestException(
                     RequestException.Kind.UNAVAILABLE,
@@ -158,6 +164,7 @@ public final class GroupReader {
         if (seconds > request.provenSeconds()) {
             throw new UnprovenExpiryException(seconds);
         }
+        sum.addRecord(record);
     }
 
     private void seekToKeys(KeyRange keys) {

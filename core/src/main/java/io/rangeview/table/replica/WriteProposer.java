@@ -233,9 +233,13 @@ public final class WriteProposer {
     }
 
     /** Does nothing unless this replica leads. */
-public void proposeSweepRestart(int viewId) { if (canPropose()) { propose(Command.encodeRestartSweep(getLeaderTimeMicros(), viewId)); } }
+    public void proposeSweepRestart(int viewId) {
+        if (canPropose()) {
+            propose(Command.encodeRestartSweep(getLeaderTimeMicros(), viewId));
+        }
+    }
 
-/** Proposes the node's schema if the range has an older one, and the next steps of the range's pending work. */
+    /** Proposes the node's schema if the range has an older one, and the next steps of the range's pending work. */
     void proposeMaintenance() {
         if (canPropose()) {
             proposeSchema(false);

@@ -5,12 +5,14 @@ import io.rangeview.schema.InvalidValueException;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewAggregate;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides to which group of an aggregate view a base row belongs, and when. Times are Unix seconds. Immutable. */
 public final class GroupFunction {
     private final ViewPlan plan;
     private final ViewFilter filter;
+    private final KeyVersions keyVersions;
     private final long dependencyMask;
 
     /** From {@code startSeconds} until {@code endSeconds}. Either is 0 for no bound. */
@@ -27,6 +29,7 @@ public final class GroupFunction {
                 .filter(columnId -> columnId != ViewAggregate.ALL_ROWS)
                 .forEach(argumentIds::set);
 
+        this.keyVersions = new KeyVersions(view);
         this.plan = new ViewPlan(view);
         this.filter = new ViewFilter(baseTable, view, keyColumnIds);
         this.dependencyMask = filter.computeColumnMask() | new ColumnSet(argumentIds).getFoldedMask();
@@ -46,17 +49,32 @@ public final class GroupFunction {
         }
     }
 
-    /** Returns the key of the group of a {@code row} that matches. */
+    /** Returns a {@code row} that matches once for each group that it is in, as the values of nullable key columns expire. */
+    public List<BaseRow> listVersions(BaseRow row, ValueLoader loader) {
+        return keyVersions.mayMoveByExpiry(row) ? keyVersions.listVersions(row, filter, loader) : List.of(row);
+    }
+
+    public int getMaxVersionCount() {
+        return keyVersions.getMaxVersionCount();
+    }
+
+    /** Returns the key of the group of one of {@link #listVersions}. */
     public byte[] deriveGroupKey(BaseRow row, ValueLoader loader, @Nullable ScratchBuffer scratch) {
         return plan.writeKey(row.cells(), loader, scratch).toByteArray();
     }
 
-    /** Returns when a {@code row} that matches is in its group. */
-    public Interval deriveInterval(BaseRow row, ValueLoader loader) {
+    /** Returns when {@code row} is in the group of its {@code version}. */
+    public Interval deriveInterval(BaseRow row, BaseRow version, ValueLoader loader) {
         RowExpiry expiry = row.expiry() == null ? null : filter.deriveExpiry(row, _ -> false, loader);
-        return expiry == null
+        Interval interval = expiry == null
                 ? Interval.ALWAYS
                 : new Interval(expiry.getRowStartSeconds(), expiry.getRowExpirySeconds());
+        RowExpiry keyExpiry = version.expiry();
+        return keyExpiry == null
+                ? interval
+                : new Interval(
+                        Math.max(interval.startSeconds(), keyExpiry.getKeyStartSeconds()),
+                        RowExpiry.getEarlier(interval.endSeconds(), keyExpiry.getKeyEndSeconds()));
     }
 
     /** Returns the part of {@code interval} in which the live cell of a column has not expired, or null if there is none. */

@@ -385,7 +385,11 @@ public final class RangeState {
     }
 
     /** Makes later steps replace the partial rows of an aggregate view by new ones, unless it has been dropped. */
-public void restartAggregateSweep(int viewId) { int tableId = InternalTables.getPartialTableId(viewId); if (schema.findAggregate(viewId) != null) { setSweep(tableId, keyspace.getRowKeys(tableId)); }
+    public void restartAggregateSweep(int viewId) {
+        int tableId = InternalTables.getPartialTableId(viewId);
+        if (schema.findAggregate(viewId) != null) {
+            setSweep(tableId, keyspace.getRowKeys(tableId));
+        }
     }
 
     public void setNextExpirySeconds(long seconds) {

@@ -64,7 +64,7 @@ final class ClusterSimulation {
     private final @Nullable PipelineClients pipelineClients;
     private final @Nullable ExpiryClients expiryClients;
     private final @Nullable CutClient cutClient;
-private final @Nullable TotalsClients totalsClients;
+    private final @Nullable TotalsClients totalsClients;
     private int chunkDivisor;
     private boolean startsWithSurvivor;
 
@@ -107,8 +107,9 @@ private final @Nullable TotalsClients totalsClients;
                 ? new ExpiryClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
         this.cutClient = workload == Workload.CUTS ? new CutClient(cluster, clients) : null;
-        this.totalsClients = workload == Workload.TOTALS ? new TotalsClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
-this.counterClients = workload == Workload.COUNTERS
+        this.totalsClients =
+                workload == Workload.TOTALS ? new TotalsClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
+        this.counterClients = workload == Workload.COUNTERS
                 ? new CounterClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
         this.transactionClients = workload == Workload.TRANSACTIONS || workload == Workload.ARCHIVE
@@ -196,7 +197,11 @@ this.counterClients = workload == Workload.COUNTERS
         if (cutClient != null) {
             cutClient.start();
         }
-if (totalsClients != null) { operator.changeSchema(TotalsClients::addTables); waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1); totalsClients.start(); }
+        if (totalsClients != null) {
+            operator.changeSchema(TotalsClients::addTables);
+            waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
+            totalsClients.start();
+        }
     }
 
     private void startStream(Operator operator, StreamClients stream) {
@@ -289,7 +294,9 @@ if (totalsClients != null) { operator.changeSchema(TotalsClients::addTables); wa
         if (cutClient != null) {
             cutClient.stop();
         }
-if (totalsClients != null) { totalsClients.stop(); }
+        if (totalsClients != null) {
+            totalsClients.stop();
+        }
         simulator.runFor(Duration.ofSeconds(10));
         checkAllRequestsAnswered();
         waitUntilSolved("recovery", RECOVERY_TIMEOUT, this::findRecoveryProblem);
@@ -307,7 +314,9 @@ if (totalsClients != null) { totalsClients.stop(); }
         if (indexClients != null) {
             indexClients.checkStoredIndexes();
         }
-if (totalsClients != null) { totalsClients.checkStoredViews(); }
+        if (totalsClients != null) {
+            totalsClients.checkStoredViews();
+        }
         if (counterClients != null) {
             counterClients.checkAllSums();
             checkAllRequestsAnswered();

@@ -135,14 +135,15 @@ final class ClusterSimulationTest {
         assertThat(simulation.getCluster().getEventCounts()).containsKey("cut_read");
     }
 
-@ParameterizedTest
-@EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "DRIFT"})
-void totalsCountEachRowOnce(Scenario scenario) {
- ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.TOTALS, scenario.ordinal());
- simulation.run();
+    @ParameterizedTest
+    @EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "DRIFT"})
+    void totalsCountEachRowOnce(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.TOTALS, scenario.ordinal());
+        simulation.run();
 
- assertThat(simulation.getCluster().getEventCounts()).containsKeys("cargo_batch", "totals_read", "checked_partial_rows");
-}
+        assertThat(simulation.getCluster().getEventCounts())
+                .containsKeys("cargo_batch", "totals_read", "checked_partial_rows");
+    }
 
     @ParameterizedTest
     @EnumSource(names = {"SHIPMENTS", "TRANSACTIONS", "STREAM", "INDEXES", "EXPIRIES"})

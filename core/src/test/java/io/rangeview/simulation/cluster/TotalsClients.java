@@ -82,8 +82,8 @@ final class TotalsClients {
 
     /** Compares the stored views with the base rows, now and after the last expiry. */
     void checkStoredViews() {
-        long nowSeconds =
-                TimeUnit.MICROSECONDS.toSeconds(SimulatedClock.START_WALL_CLOCK_MICROS + simulator.getNowNanos() / 1000);
+        long nowSeconds = TimeUnit.MICROSECONDS.toSeconds(
+                SimulatedClock.START_WALL_CLOCK_MICROS + simulator.getNowNanos() / 1000);
         StoredTotals.checkViews(cluster, nowSeconds);
         StoredTotals.checkViews(cluster, nowSeconds + TimeUnit.HOURS.toSeconds(2));
     }
@@ -114,7 +114,11 @@ final class TotalsClients {
         } else if (choice < 40) {
             int row = drawRow();
             var update = Cargo.createFeeUpdate(getLeg(row), drawTtlSeconds());
-            sendWrites(machine, schema, List.of(createWrite(schema, row, List.of(update), WriteTimestamp.NONE)), List.of());
+            sendWrites(
+                    machine,
+                    schema,
+                    List.of(createWrite(schema, row, List.of(update), WriteTimestamp.NONE)),
+                    List.of());
         } else if (choice < 240) {
             changeRows(machine, schema, choice < 80 ? 3 : 1);
         } else {
@@ -162,8 +166,8 @@ final class TotalsClients {
         List<byte[]> clustering = List.of(Values.encodeInt(getLeg(row)));
         return random.nextBoolean()
                 ? new RowOperation.DeleteRow(clustering)
-                : new RowOperation.DeleteRange(
-                        KeyRange.ofPrefix(RowKeys.encodeRowKey(Cargo.findTable(schema), getPartitionKey(row), clustering)));
+                : new RowOperation.DeleteRange(KeyRange.ofPrefix(
+                        RowKeys.encodeRowKey(Cargo.findTable(schema), getPartitionKey(row), clustering)));
     }
 
     private void sendWrites(
@@ -244,9 +248,11 @@ final class TotalsClients {
         if (violation != null) {
             throw new AssertionError("in the " + source + " at " + startNanos / 1e9 + " s, " + violation);
         }
-        cluster.countEvent(view.equals(Cargo.listViews(cluster.getLatestMetadata().schema()).getFirst())
-                ? "totals_read"
-                : "built_totals_read");
+        cluster.countEvent(
+                view.equals(Cargo.listViews(cluster.getLatestMetadata().schema())
+                                .getFirst())
+                        ? "totals_read"
+                        : "built_totals_read");
     }
 
     private boolean isStalePlan(RequestException failure, Schema plannedSchema, Table table) {

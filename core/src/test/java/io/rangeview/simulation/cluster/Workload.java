@@ -22,5 +22,6 @@ enum Workload {
     EXPIRIES,
     /** As {@link #SHIPMENTS}, and the {@link CutClient}. */
     CUTS,
-/** As {@link #SHIPMENTS}, and the {@link TotalsClients}. */
-TOTALS }
+    /** As {@link #SHIPMENTS}, and the {@link TotalsClients}. */
+    TOTALS
+}

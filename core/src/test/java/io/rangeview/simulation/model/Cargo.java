@@ -45,7 +45,8 @@ public final class Cargo {
     /** A row of a view, or a base row as the group of only that row. */
     public record Group(int depot, int status, long rowCount, BigInteger weight, long feeCount) {
         public Group addGroup(Group other) {
-            return new Group(depot, status, rowCount + other.rowCount, weight.add(other.weight), feeCount + other.feeCount);
+            return new Group(
+                    depot, status, rowCount + other.rowCount, weight.add(other.weight), feeCount + other.feeCount);
         }
     }
 

@@ -62,7 +62,7 @@ final class ViewChanges {
         columns.forEach(ViewChanges::checkNotStatic);
         ColumnLayout layout = ColumnLayout.arrangeColumns(
                 columns, statement.primaryKey(), statement.options().clusteringOrder());
-        Table view = layout.withNullableColumns(column -> !isAggregateView && isNullable(column, baseTable, filters))
+        Table view = layout.withNullableColumns(column -> isNullable(column, baseTable, filters))
                 .createTable(schema.nextTableId(), statement.table(), definition.withPartitionSelection(baseTable));
         checkPrimaryKey(view, baseTable, filters);
         return schema.withTable(TableOptions.applyOptions(view, properties));
