@@ -123,3 +123,8 @@ Commit 9076664 with atomic configuration files. An earlier attempt had found tha
 | 14, `full` | 60,000, 2,000, 300 | 1, 1, 4; one of those 9 s into the recovery from another | About 416,000 | 70,623 |
 
 There was no violation, no node set its data aside or logged a warning, and `repair --dry-run` found nothing.
+
+## The resident store, direct log writes and tablets
+
+**Question.** The log is now written with direct I/O, and [the resident store](resident-store.md) decides how far it is trimmed. Does an acknowledged write still survive power losses, on either disk tier?
+A killed process cannot show that. Six machines of two cores and a client are the smallest cluster with two nodes in each rack.
