@@ -56,7 +56,7 @@ public final class HealthDirectory {
     private void updateSlowNodes() {
         Map<Long, SlowNode> slowNodes = new TreeMap<>();
         reportsByShard.forEach((shard, report) -> slowNodes.merge(shard.nodeId(), report, SlowNode::merge));
-        if (slowNodes.size() > Math.ceilDiv(reachableNodeCount, NODES_PER_SLOW_NODE)) {
+        if (slowNodes.size() > reachableNodeCount / NODES_PER_SLOW_NODE) {
             slowNodes.values().removeIf(node -> node.behindRanges().isEmpty());
         }
         slowNodesById = Collections.unmodifiableMap(slowNodes);

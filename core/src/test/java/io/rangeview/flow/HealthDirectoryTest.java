@@ -13,6 +13,7 @@ final class HealthDirectoryTest {
 
     @Test
     void nodeIsSlowWhileAnyOfItsShardsIs() {
+        directory.setReachableNodeCount(3);
         directory.recordReport(7, 0, new SlowNode(false, List.of(2, 4)));
         directory.recordReport(7, 1, new SlowNode(true, List.of(3)));
         assertThat(directory.findSlowNode(7)).isEqualTo(new SlowNode(true, List.of(2, 3, 4)));
@@ -22,6 +23,14 @@ final class HealthDirectoryTest {
 
         directory.recordReport(7, 1, null);
         assertThat(directory.isSlow(7)).isFalse();
+    }
+
+    @Test
+    void oneOfTwoSurvivorsKeepsItsWork() {
+        directory.setReachableNodeCount(2);
+        directory.recordReport(1, 0, DELAYED);
+
+        assertThat(directory.isSlow(1)).isFalse();
     }
 
     @Test

@@ -83,7 +83,7 @@ class NodeHealthTest {
 
         @Override
         public List<Integer> listBehindRanges(boolean isSlow) {
-            return List.of();
+            return List.of(0);
         }
 
         @Override

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * Chooses a group's source among the replicas of its base range. It prefers the paired one, takes the next slot after each
  * failure, and passes over a slow or replaying node while a healthy one remains to be tried (invariant I18).
- * A {@linkplain SiteReturnMonitor returning site} is the exception.
+ * A {@linkplain SiteReturnMonitor returning site or rack} is the exception.
  */
 final class SourceSelector {
     private final long nodeId;
@@ -39,7 +39,7 @@ final class SourceSelector {
             return ShardRuntime.NO_NODE;
         }
         if (siteReturn.awaitsLocalSource(group) && hasLocalAndRemoteReplicas(group)) {
-            long localId = selectSource(group, isReachable.and(localSite::containsNode));
+            long localId = selectSource(group, isReachable.and(siteReturn::isLocal));
             if (isPairedSource(group, localId)) {
                 group.getSubscription().resetSlotOffset();
             }
@@ -90,9 +90,8 @@ final class SourceSelector {
     }
 
     private boolean hasLocalAndRemoteReplicas(SegmentGroup group) {
-        long localCount =
-                getReplicas(group).stream().filter(localSite::containsNode).count();
-        return localCount > 0 && localCount < getReplicas(group).size();
+        return getReplicas(group).stream().anyMatch(siteReturn::isAwaitedSource)
+                && !getReplicas(group).stream().allMatch(siteReturn::isLocal);
     }
 
     private boolean isHealthy(long sourceId) {

@@ -17,15 +17,16 @@ public final class FeedTraffic {
     private final List<Sent<SubscriberMessage>> subscriberMessages = new ArrayList<>();
     private long byteCount;
 
-    private record Sent<T>(long senderId, T message) {}
+    private record Sent<T>(long senderId, long receiverId, T message) {}
 
     public FeedTraffic(ShipmentCluster cluster) {
-        cluster.getCluster().getNetwork().setFilter((senderId, _, channel, bytes) -> {
+        cluster.getCluster().getNetwork().setFilter((senderId, receiverId, channel, bytes) -> {
             if (channel == Channel.FEED_SOURCE) {
-                sourceMessages.add(new Sent<>(senderId, SourceMessage.readFrom(new ByteReader(bytes))));
+                sourceMessages.add(new Sent<>(senderId, receiverId, SourceMessage.readFrom(new ByteReader(bytes))));
                 byteCount += bytes.length;
             } else if (channel == Channel.FEED_SUBSCRIBER) {
-                subscriberMessages.add(new Sent<>(senderId, SubscriberMessage.readFrom(new ByteReader(bytes))));
+                subscriberMessages.add(
+                        new Sent<>(senderId, receiverId, SubscriberMessage.readFrom(new ByteReader(bytes))));
                 byteCount += bytes.length;
             }
             return false;
@@ -80,6 +81,14 @@ public final class FeedTraffic {
     public long countFramesFrom(Machine source) {
         long sourceId = source.getDisk().getNodeId();
         return selectFrames(subscriberMessages.stream().filter(sent -> sent.senderId() == sourceId))
+                .count();
+    }
+
+    public long countFramesBetween(Machine source, List<Machine> subscribers) {
+        return selectFrames(subscriberMessages.stream()
+                        .filter(sent -> sent.senderId() == source.getDisk().getNodeId()
+                                && subscribers.stream()
+                                        .anyMatch(machine -> machine.getDisk().getNodeId() == sent.receiverId())))
                 .count();
     }
 
