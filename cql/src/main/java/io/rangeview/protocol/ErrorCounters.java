@@ -1,11 +1,14 @@
 package io.rangeview.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import io.rangeview.metrics.RefusalCause;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Counts the error responses of one server by their protocol error code. Thread-safe. */
 final class ErrorCounters {
@@ -24,18 +27,20 @@ final class ErrorCounters {
             Map.entry(ErrorCode.ALREADY_EXISTS, "already_exists"),
             Map.entry(ErrorCode.UNPREPARED, "unprepared"));
 
-    private final Map<String, LongAdder> countsByName = new ConcurrentHashMap<>();
-
-    private final Map<RefusalCause, LongAdder> refusalCounts = new ConcurrentHashMap<>();
+    // An overloaded node counts several hundred thousand errors a second. Neither map changes after the constructor.
+    private final Int2ObjectHashMap<LongAdder> countsByCode = new Int2ObjectHashMap<>();
+    private final Map<RefusalCause, LongAdder> refusalCounts = new EnumMap<>(RefusalCause.class);
+    private final LongAdder otherCount = new LongAdder();
 
     ErrorCounters() {
-        NAMES_BY_CODE.values().forEach(name -> countsByName.put(name, new LongAdder()));
+        NAMES_BY_CODE.keySet().forEach(code -> countsByCode.put(code, new LongAdder()));
+        for (RefusalCause cause : RefusalCause.values()) {
+            refusalCounts.put(cause, new LongAdder());
+        }
     }
 
     void countError(int errorCode) {
-        countsByName
-                .computeIfAbsent(NAMES_BY_CODE.getOrDefault(errorCode, "other"), _ -> new LongAdder())
-                .increment();
+        countsByCode.getOrDefault(errorCode, otherCount).increment();
         countRefusal(errorCode);
     }
 
@@ -48,18 +53,21 @@ final class ErrorCounters {
             default -> null;
         };
         if (cause != null) {
-            refusalCounts.computeIfAbsent(cause, _ -> new LongAdder()).increment();
+            requireNonNull(refusalCounts.get(cause)).increment();
         }
     }
 
     long getRefusalCount(RefusalCause cause) {
-        LongAdder count = refusalCounts.get(cause);
-        return count == null ? 0 : count.sum();
+        return requireNonNull(refusalCounts.get(cause)).sum();
     }
 
     Map<String, Long> toMap() {
         Map<String, Long> counts = new TreeMap<>();
-        countsByName.forEach((name, count) -> counts.put(name, count.sum()));
+        NAMES_BY_CODE.forEach((code, name) ->
+                counts.put(name, requireNonNull(countsByCode.get(code)).sum()));
+        if (otherCount.sum() > 0) {
+            counts.put("other", otherCount.sum());
+        }
         return counts;
     }
 }

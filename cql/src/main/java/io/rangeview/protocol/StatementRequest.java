@@ -6,6 +6,9 @@ import com.datastax.oss.protocol.internal.ProtocolConstants.Opcode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.QueryFlag;
 import com.datastax.oss.protocol.internal.ProtocolConstants.Version;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.protocol.codec.ByteBufCodec;
 import io.rangeview.protocol.codec.FrameHeader;
@@ -54,14 +57,16 @@ final class StatementRequest extends Message implements OrderPayload.Carrier {
         this.orderPayload = orderPayload;
         text = opcode == Opcode.QUERY ? primitives.readLongString(body) : null;
         this.preparedId = preparedId == null ? NO_PREPARED_ID : preparedId;
+        // One copy costs less than reading each field through the layers of a pooled buffer.
+        ByteReader reader = new ByteReader(ByteBufUtil.getBytes(body));
         boolean isVersion5 = header.version() == Version.V5;
         if (isVersion5 && opcode == Opcode.EXECUTE) {
-            ByteBufCodec.skipBytes(body, primitives.readUnsignedShort(body));
+            reader.skip(readUnsignedShort(reader));
         }
-        consistency = primitives.readUnsignedShort(body);
-        int flags = isVersion5 ? primitives.readInt(body) : primitives.readByte(body) & (QueryFlag.WITH_KEYSPACE - 1);
-        options = readOptions(consistency, flags, body, primitives);
-        keyspace = (flags & QueryFlag.WITH_KEYSPACE) == 0 ? null : primitives.readString(body);
+        consistency = readUnsignedShort(reader);
+        int flags = isVersion5 ? reader.readInt() : reader.readByte() & (QueryFlag.WITH_KEYSPACE - 1);
+        options = readOptions(consistency, flags, reader, primitives);
+        keyspace = (flags & QueryFlag.WITH_KEYSPACE) == 0 ? null : readString(reader, primitives);
         hasNowInSeconds = (flags & QueryFlag.NOW_IN_SECONDS) != 0;
     }
 
@@ -70,26 +75,42 @@ final class StatementRequest extends Message implements OrderPayload.Carrier {
         return orderPayload;
     }
 
-    private static QueryOptions readOptions(int consistency, int flags, ByteBuf body, ByteBufCodec primitives) {
-        int valueCount = (flags & QueryFlag.VALUES) == 0 ? 0 : primitives.readUnsignedShort(body);
-        List<byte @Nullable []> values = new ArrayList<>(Math.min(valueCount, body.readableBytes() / Integer.BYTES));
+    private static QueryOptions readOptions(int consistency, int flags, ByteReader reader, ByteBufCodec primitives) {
+        int valueCount = (flags & QueryFlag.VALUES) == 0 ? 0 : readUnsignedShort(reader);
+        List<byte @Nullable []> values = new ArrayList<>(Math.min(valueCount, reader.getRemaining() / Integer.BYTES));
         List<String> names = valueCount > 0 && (flags & QueryFlag.VALUE_NAMES) != 0 ? new ArrayList<>() : null;
         for (int index = 0; index < valueCount; index++) {
             if (names != null) {
-                names.add(primitives.readString(body));
+                names.add(readString(reader, primitives));
             }
-            values.add(ByteBufCodec.readValue(body));
+            values.add(readValue(reader));
         }
-        int pageSize = (flags & QueryFlag.PAGE_SIZE) == 0 ? 0 : primitives.readInt(body);
-        byte[] pagingState = (flags & QueryFlag.PAGING_STATE) == 0 ? null : ByteBufCodec.readValue(body);
+        int pageSize = (flags & QueryFlag.PAGE_SIZE) == 0 ? 0 : reader.readInt();
+        byte[] pagingState = (flags & QueryFlag.PAGING_STATE) == 0 ? null : readValue(reader);
         if ((flags & QueryFlag.SERIAL_CONSISTENCY) != 0) {
-            primitives.readUnsignedShort(body); // Every conditional write is linearizable.
+            readUnsignedShort(reader); // Every conditional write is linearizable.
         }
         long timestampMicros =
-                (flags & QueryFlag.DEFAULT_TIMESTAMP) == 0 ? QueryOptions.NO_TIMESTAMP : primitives.readLong(body);
+                (flags & QueryFlag.DEFAULT_TIMESTAMP) == 0 ? QueryOptions.NO_TIMESTAMP : reader.readLong();
         boolean isSerial = consistency == ConsistencyLevel.SERIAL
                 || consistency == ConsistencyLevel.LOCAL_SERIAL
                 || consistency == ConsistencyLevel.ALL;
         return new QueryOptions(values, names, isSerial, pageSize, pagingState, timestampMicros);
+    }
+
+    private static int readUnsignedShort(ByteReader reader) {
+        return reader.readByte() << Byte.SIZE | reader.readByte();
+    }
+
+    private static byte @Nullable [] readValue(ByteReader reader) {
+        int length = reader.readInt();
+        return ByteBufCodec.isSpecialLength(length) ? ByteBufCodec.getSpecialValue(length) : reader.readRaw(length);
+    }
+
+    private static String readString(ByteReader reader, ByteBufCodec primitives) {
+        ByteBuf bytes = Unpooled.wrappedBuffer(reader.getArray(), reader.getPosition(), reader.getRemaining());
+        String text = primitives.readString(bytes);
+        reader.skip(bytes.readerIndex());
+        return text;
     }
 }

@@ -101,11 +101,16 @@ public final class ByteBufCodec implements PrimitiveCodec<ByteBuf> {
     /** Returns a bound value: null, {@link QueryOptions#UNSET} or its bytes. */
     public static byte @Nullable [] readValue(ByteBuf source) {
         int length = checkReadable(source, Integer.BYTES).readInt();
-        return switch (length) {
-            case NULL_LENGTH -> null;
-            case UNSET_LENGTH -> QueryOptions.UNSET;
-            default -> readArray(source, length);
-        };
+        return isSpecialLength(length) ? getSpecialValue(length) : readArray(source, length);
+    }
+
+    /** Returns whether the {@code length} of a {@code [value]} stands for null or for {@link QueryOptions#UNSET}. */
+    public static boolean isSpecialLength(int length) {
+        return length == NULL_LENGTH || length == UNSET_LENGTH;
+    }
+
+    public static byte @Nullable [] getSpecialValue(int length) {
+        return length == NULL_LENGTH ? null : QueryOptions.UNSET;
     }
 
     @Override
@@ -196,10 +201,6 @@ public final class ByteBufCodec implements PrimitiveCodec<ByteBuf> {
     public void writeShortBytes(byte[] bytes, ByteBuf destination) {
         writeUnsignedShort(bytes.length, destination);
         destination.writeBytes(bytes);
-    }
-
-    public static void skipBytes(ByteBuf source, int length) {
-        checkReadable(source, length).skipBytes(length);
     }
 
     private static String readUtf8(ByteBuf source, int length) {
