@@ -1,6 +1,7 @@
 package io.rangeview.view.subscriber;
 
 import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.ViewLags;
@@ -30,6 +31,7 @@ final class FrameWriter {
     private List<WrittenFrame> batchFrames = List.of();
 
     private long batchNumber = -1;
+    private boolean usesPositionPages;
 
     /** @param liveRowCount the stored rows of a live frame */
     private record WrittenFrame(IncomingFeed feed, BitSet viewRanges, StreamEvent.Frame frame, int liveRowCount) {}
@@ -56,7 +58,11 @@ final class FrameWriter {
         FrameRows rows = group.divertStagedRows(frame.mutations());
         IncomingFeed feed = group.getFeed();
         group.setPosition(frame.position());
-        writer.markFeedChanged(feed);
+        if (usesPositionPages()) {
+            writer.markPositionChanged(group);
+        } else {
+            writer.markFeedChanged(feed);
+        }
         rows.visitRows(liveRow -> {
             moveDetector.recordLiveRow(feed, liveRow);
             writer.addRow(feed, liveRow);
@@ -64,6 +70,12 @@ final class FrameWriter {
         });
         writer.recordLiveRows(queuedNanos);
         recordFrameAfterWrite(group, frame, rows.getRowCount());
+    }
+
+    private boolean usesPositionPages() {
+        usesPositionPages =
+                usesPositionPages || environment.getMetadata().features().activeVersion() >= FeatureVersions.DATA_PATH;
+        return usesPositionPages;
     }
 
     /** A recorder reads the view ranges only of a frame without log indexes, so the others need no copy of them. */

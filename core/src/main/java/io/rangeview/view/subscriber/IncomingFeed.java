@@ -1,5 +1,7 @@
 package io.rangeview.view.subscriber;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
@@ -15,7 +17,9 @@ import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.SegmentState;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * value    epoch, rebuild number (varints), list of groups
  * group    view ranges ({@link RangeSetCodec}), {@link FeedPosition}
  * </pre>
+ *
+ * <p>A slot of a {@link PositionPage} may replace the position of its only group.
  */
 public final class IncomingFeed {
 
@@ -48,6 +54,12 @@ public final class IncomingFeed {
     private long lastCatchUpMicros = Long.MIN_VALUE;
     private boolean isRecordOutdated;
 
+    /** The only group of the last written record, if it was exact, and while only its position has changed since. */
+    private @Nullable SegmentGroup soleStoredGroup;
+
+    private @Nullable PositionPage positionPage;
+    private boolean hasLoadedSlot;
+
     IncomingFeed(int viewId, int baseRange, RangeLayout layout) {
         this.viewId = viewId;
         this.baseRange = baseRange;
@@ -61,18 +73,79 @@ public final class IncomingFeed {
     /** Reads the feeds of the views from {@code firstViewId} to {@code lastViewId}. It blocks on the disk. */
     public static List<IncomingFeed> loadFeeds(StoreReader store, RangeLayout layout, int firstViewId, int lastViewId) {
         List<IncomingFeed> feeds = new ArrayList<>();
+        List<Map.Entry<byte[], byte[]>> pages = new ArrayList<>();
         try (StoreIterator records = store.openIterator(
                 Family.STATE, Values.encodeInt(firstViewId), Values.encodeInt(lastViewId + 1), false, false)) {
             while (records.next()) {
                 byte[] key = records.getKey();
                 if (key.length == KEY_BYTES) {
                     feeds.add(decode(key, records.getValue(), layout));
+                } else if (key.length == PositionPage.KEY_BYTES) {
+                    pages.add(Map.entry(key, records.getValue()));
                 } else if (!feeds.isEmpty() && FeedGenerations.isKeyOfFeed(key, feeds.getLast().key)) {
                     feeds.getLast().readGenerations(records.getValue());
                 }
             }
         }
+        applyPages(pages, feeds, layout);
         return feeds;
+    }
+
+    private static void applyPages(
+            List<Map.Entry<byte[], byte[]>> pages, List<IncomingFeed> feeds, RangeLayout layout) {
+        Map<Integer, @Nullable IncomingFeed[]> feedsByViewId = new HashMap<>();
+        pages.forEach(page -> feedsByViewId.computeIfAbsent(
+                ByteReader.getInt(page.getKey(), 0), _ -> new IncomingFeed[layout.rangeCount()]));
+        for (IncomingFeed feed : feeds) {
+            @Nullable IncomingFeed[] viewFeeds = feedsByViewId.get(feed.viewId);
+            if (viewFeeds != null) {
+                viewFeeds[feed.baseRange] = feed;
+            }
+        }
+        for (Map.Entry<byte[], byte[]> page : pages) {
+            @Nullable IncomingFeed[] viewFeeds = requireNonNull(feedsByViewId.get(ByteReader.getInt(page.getKey(), 0)));
+            PositionPage.applyRecord(
+                    page.getKey(),
+                    page.getValue(),
+                    range -> range >= 0 && range < viewFeeds.length ? viewFeeds[range] : null);
+        }
+    }
+
+    /** Takes the {@code position} of this feed's stored slot. */
+    void applySlot(FeedPosition position) {
+        hasLoadedSlot = true;
+        if (hasOneExactGroup()) {
+            groups.getFirst().setPosition(position);
+        }
+    }
+
+    void discardSlot(DecodingException cause) {
+        hasLoadedSlot = true;
+        discardCheckpoint(cause);
+    }
+
+    /** Returns whether the store had a slot of this feed when it was loaded. */
+    boolean hasLoadedSlot() {
+        return hasLoadedSlot;
+    }
+
+    /** Returns whether a slot suffices to store a new exact position of {@code group}. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean canUseSlot(SegmentGroup group) {
+        return soleStoredGroup == group;
+    }
+
+    @Nullable
+    PositionPage getPositionPage() {
+        return positionPage;
+    }
+
+    void setPositionPage(PositionPage page) {
+        positionPage = page;
+    }
+
+    private boolean hasOneExactGroup() {
+        return groups.size() == 1 && groups.getFirst().getPosition().isExact();
     }
 
     public int getViewId() {
@@ -140,11 +213,13 @@ public final class IncomingFeed {
     }
 
     void setEpoch(int newEpoch) {
+        soleStoredGroup = null;
         epoch = newEpoch;
         removedHighWaterMark = 0;
     }
 
     void removeGroup(SegmentGroup group) {
+        soleStoredGroup = null;
         groups.remove(group);
         removedHighWaterMark =
                 Math.max(removedHighWaterMark, group.getPosition().highWaterMark());
@@ -165,6 +240,7 @@ public final class IncomingFeed {
     }
 
     void setRebuildNumber(long newRebuildNumber) {
+        soleStoredGroup = null;
         rebuildNumber = newRebuildNumber;
         copiedRowCount = 0;
     }
@@ -182,6 +258,7 @@ public final class IncomingFeed {
     boolean markRecordOutdated() {
         boolean isFirstChange = !isRecordOutdated;
         isRecordOutdated = true;
+        soleStoredGroup = null;
         return isFirstChange;
     }
 
@@ -189,6 +266,7 @@ public final class IncomingFeed {
     void writeRecord(RangeSetCodec rangeSetCodec, ByteWriter writer, WriteSet writes) {
         isRecordOutdated = false;
         SegmentGroup stagingGroup = findStagingGroup();
+        soleStoredGroup = stagingGroup == null && hasOneExactGroup() ? groups.getFirst() : null;
         boolean isFirstEmpty =
                 stagingGroup != null && stagingGroup.getViewRanges().isEmpty();
         List<SegmentGroup> storedGroups = isFirstEmpty ? groups.subList(1, groups.size()) : groups;

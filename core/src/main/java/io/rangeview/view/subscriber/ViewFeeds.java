@@ -2,6 +2,7 @@ package io.rangeview.view.subscriber;
 
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +20,8 @@ final class ViewFeeds {
     private boolean isBuildPaused;
     private Map<Long, BitSet> pausedRangesByRebuildNumber = Map.of();
 
+    private final Map<Integer, PositionPage> pagesByFirstBaseRange = new HashMap<>();
+
     ViewFeeds(int viewId) {
         this.viewId = viewId;
     }
@@ -34,6 +37,12 @@ final class ViewFeeds {
     @Nullable
     IncomingFeed findFeed(int baseRange) {
         return feedsByBaseRange.get(baseRange);
+    }
+
+    PositionPage getOrCreatePage(int baseRange, int shardCount) {
+        return pagesByFirstBaseRange.computeIfAbsent(
+                PositionPage.getFirstBaseRange(baseRange, shardCount),
+                _ -> new PositionPage(viewId, baseRange, shardCount));
     }
 
     void addFeed(IncomingFeed feed) {

@@ -104,6 +104,7 @@ public final class ViewHost {
             }
         }
         registry.addStoredFeeds(storedFeeds);
+        storedFeeds.stream().filter(IncomingFeed::hasLoadedSlot).forEach(writer::replaceLoadedSlot);
         segments.resumeClearing();
         environment.runtime().loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
         environment.runtime().loop().scheduleRepeatedly(StreamTiming.CURSOR_INTERVAL_NANOS, this::mergeIdleGroups);

@@ -12,6 +12,7 @@ import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.gate.GateState;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.segment.FeedGenerations;
+import io.rangeview.view.stream.FeedPosition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -34,6 +35,7 @@ final class ViewWriter {
     private final ViewStorage storage;
     private final @Nullable ResidentAccess loopAccess;
     private final ViewGate gate;
+    private final FeedRegistry registry;
     private final GatePublisher gatePublisher;
     private final CoalescedTask dispatcher;
     private final RangeSetCodec rangeSetCodec = new RangeSetCodec();
@@ -41,6 +43,7 @@ final class ViewWriter {
     private final Set<IncomingFeed> advancedFeeds = new LinkedHashSet<>();
     private final Set<IncomingFeed> changedGenerationFeeds = new LinkedHashSet<>();
     private final List<IncomingFeed> changedFeeds = new ArrayList<>();
+    private final List<PositionPage> changedPages = new ArrayList<>();
     private WriteSet writes = new WriteSet();
     private List<Runnable> callbacks = new ArrayList<>();
     private List<Runnable> writeObservers = new ArrayList<>();
@@ -64,6 +67,7 @@ final class ViewWriter {
         this.storage = storage;
         this.loopAccess = storage.getStore().openResidentAccess();
         this.gate = gate;
+        this.registry = registry;
         this.gatePublisher = new GatePublisher(gate, runtime.shardIndex(), registry, stoppedRanges);
         this.dispatcher = new CoalescedTask(runtime.loop(), this::startWrite);
     }
@@ -79,7 +83,7 @@ final class ViewWriter {
         dispatcher.requestRun();
     }
 
-    /** As {@link #addMutations}, for one row of a feed that {@link #markFeedChanged} has got for this batch. */
+    /** As {@link #addMutations}, for one row of a feed that {@link #markFeedChanged} or {@link #markPositionChanged} has got for this batch. */
     void addRow(IncomingFeed feed, FeedRow row) {
         if (feed.getGenerations().isEmpty()) {
             row.addTo(writes);
@@ -112,8 +116,48 @@ final class ViewWriter {
     void markFeedChanged(IncomingFeed feed) {
         if (feed.markRecordOutdated()) {
             changedFeeds.add(feed);
+            PositionPage page = feed.getPositionPage();
+            if (page != null && page.clearSlot(feed.getBaseRange())) {
+                markPageChanged(page);
+            }
         }
         dispatcher.requestRun();
+    }
+
+    /** As {@link #markFeedChanged}, after a live frame has changed only the position of {@code group}. It needs feature version 8. */
+    void markPositionChanged(SegmentGroup group) {
+        IncomingFeed feed = group.getFeed();
+        FeedPosition position = group.getPosition();
+        if (feed.canUseSlot(group) && position.cursor() > 0 && position.chain() != null) {
+            PositionPage page = getOrCreatePage(feed);
+            page.setSlot(feed.getBaseRange(), position);
+            markPageChanged(page);
+        } else {
+            markFeedChanged(feed);
+        }
+    }
+
+    /** Moves the loaded slot of {@code feed} into its record, because the pages in memory start empty. */
+    void replaceLoadedSlot(IncomingFeed feed) {
+        markFeedChanged(feed);
+        markPageChanged(getOrCreatePage(feed));
+    }
+
+    private PositionPage getOrCreatePage(IncomingFeed feed) {
+        PositionPage page = feed.getPositionPage();
+        if (page == null) {
+            page = registry.getOrCreateView(feed.getViewId())
+                    .getOrCreatePage(feed.getBaseRange(), runtime.shardCount());
+            feed.setPositionPage(page);
+        }
+        return page;
+    }
+
+    private void markPageChanged(PositionPage page) {
+        if (page.markChanged()) {
+            changedPages.add(page);
+            dispatcher.requestRun();
+        }
     }
 
     /** Notes a change of one of the feed's groups, and publishes its view's gate state with the next batch. */
@@ -193,7 +237,11 @@ final class ViewWriter {
     }
 
     private boolean hasNextBatch() {
-        return !writes.isEmpty() || !changedFeeds.isEmpty() || gatePublisher.hasDueStates() || !callbacks.isEmpty();
+        return !writes.isEmpty()
+                || !changedFeeds.isEmpty()
+                || !changedPages.isEmpty()
+                || gatePublisher.hasDueStates()
+                || !callbacks.isEmpty();
     }
 
     private void startWrite() {
@@ -208,6 +256,8 @@ final class ViewWriter {
         callbacks = new ArrayList<>();
         changedFeeds.forEach(feed -> feed.writeRecord(rangeSetCodec, recordBuffer, batch));
         changedFeeds.clear();
+        changedPages.forEach(page -> page.writeRecord(batch));
+        changedPages.clear();
         if (!changedGenerationFeeds.isEmpty()) {
             batchCallbacks.addAll(0, writeGenerations(batch));
         }
