@@ -66,7 +66,7 @@ public final class WriteSet {
     private static final int SHARED = -2;
 
     /** The chunks, the shared arrays and the adopted values. */
-    private final List<byte[]> arrays = new ArrayList<>();
+    private List<byte[]> arrays = new ArrayList<>();
 
     private int[] table = {};
     private int operationCount;
@@ -163,7 +163,12 @@ public final class WriteSet {
         if (OVERWRITES_RELEASED_BYTES) {
             overwriteCopiedBytes();
         }
-        arrays.clear();
+        if (arrays.size() > 2) {
+            // A store into a young array needs no memory fence.
+            arrays = new ArrayList<>();
+        } else {
+            arrays.clear();
+        }
         chunk = chunk.length > MAX_CHUNK_BYTES ? NO_BYTES : chunk;
         table = table.length > MAX_RETAINED_OPERATION_COUNT * FIELD_COUNT ? new int[0] : table;
         chunkIndex = -1;

@@ -33,7 +33,7 @@ final class DeltaArchive {
         final ByteWriter records;
 
         // One element for each record.
-        final List<LongConsumer> removalListeners = new ArrayList<>();
+        List<LongConsumer> removalListeners = new ArrayList<>();
         final LongArrayList endIndexes = new LongArrayList();
 
         long lastAppendNanos;
@@ -122,6 +122,8 @@ final class DeltaArchive {
         }
         if (!spareChunks.isEmpty() && requiredBytes <= chunkBytes) {
             chunk = spareChunks.pop();
+            // A store into a young array needs no memory fence.
+            chunk.removalListeners = new ArrayList<>();
         } else {
             chunk = new Chunk(Math.max(requiredBytes, chunkBytes));
         }

@@ -1,7 +1,5 @@
 package io.rangeview.view.source;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.runtime.Clock;
 import io.rangeview.table.apply.ViewDeltas;
@@ -10,6 +8,7 @@ import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameBuilder;
 import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.PositionHolder;
 import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamRequest;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One feed at its source. It moves through the {@link Stage}s in order, may skip any, and never returns to an earlier one: a live
@@ -28,6 +26,7 @@ final class OutgoingFeed {
     static final int MAX_FRAME_BYTES = 1 << 20;
 
     private static final int MAX_UNACKNOWLEDGED_FRAMES = 2;
+    private static final int NO_BUILDER = -1;
 
     /** How often a copy without rows for this feed sends its checkpoint. */
     private static final long EMPTY_COPY_FRAME_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -42,11 +41,11 @@ final class OutgoingFeed {
     private final BitSet viewRanges;
     private final List<Runnable> acknowledgementCallbacks = new ArrayList<>(0);
     private Stage stage = Stage.VALIDATING;
-    private FeedPosition position;
+    private final PositionHolder position;
     private long subscriberCursor;
 
-    /** The deltas of the next live frame. */
-    private @Nullable FrameBuilder openFrame;
+    /** The builder that has the deltas of the next live frame. */
+    private int builderId = NO_BUILDER;
 
     private long openFrameMicros;
 
@@ -84,8 +83,8 @@ final class OutgoingFeed {
         this.number = start.feedNumber();
         this.viewId = join.viewId();
         this.viewRanges = join.viewRanges();
-        this.position = start.position();
-        this.subscriberCursor = position.cursor();
+        this.position = new PositionHolder(start.position());
+        this.subscriberCursor = position.getCursor();
         this.lastPacedFrameNanos = clock.getMonotonicNanos();
     }
 
@@ -124,8 +123,8 @@ final class OutgoingFeed {
         } else if (stage == Stage.ACCEPTED && nextStage != Stage.CLOSED) {
             sender.sendDeferrable(new StreamEvent.Queued(number));
         }
-        if (nextStage == Stage.CLOSED && openFrame != null) {
-            builders.returnBuilder(takeOpenFrame());
+        if (nextStage == Stage.CLOSED && builderId != NO_BUILDER) {
+            closeOpenFrame();
         }
         stage = nextStage;
         runAcknowledgementCallbacks();
@@ -133,7 +132,7 @@ final class OutgoingFeed {
 
     /** Returns the position from which the next frame continues. */
     FeedPosition getPosition() {
-        return position;
+        return position.getPosition();
     }
 
     /** Returns the cursor that the subscriber has once it has applied every event sent so far. */
@@ -174,29 +173,26 @@ final class OutgoingFeed {
 
     /** Adds a delta to the next live frame, and returns whether it is the first. */
     boolean addDelta(ViewDeltas.Cursor delta, long writeTimeMicros) {
-        FrameBuilder frame = openFrame;
-        boolean isFirst = frame == null;
-        if (frame == null) {
-            frame = builders.takeBuilder();
-            openFrame = frame;
+        boolean isFirst = builderId == NO_BUILDER;
+        if (isFirst) {
+            builderId = builders.takeBuilder();
             openFrameMicros = writeTimeMicros;
             sender.addOpenFrames(1);
         }
-        frame.addDelta(delta);
+        builders.getBuilder(builderId).addDelta(delta);
         return isFirst;
     }
 
-    private FrameBuilder takeOpenFrame() {
-        FrameBuilder frame = requireNonNull(openFrame);
-        openFrame = null;
+    private void closeOpenFrame() {
+        builders.returnBuilder(builderId);
+        builderId = NO_BUILDER;
         sender.addOpenFrames(-1);
-        return frame;
     }
 
     /** Sends the added deltas, which are all up to {@code newPosition}. */
     void sendLiveFrame(FeedPosition newPosition) {
-        FrameBuilder frame = takeOpenFrame();
-        sender.sendDeferrable(new StreamEvent.Frame(
+        FrameBuilder frame = builders.getBuilder(builderId);
+        StreamEvent event = new StreamEvent.Frame(
                 number,
                 FrameKind.LIVE,
                 subscriberCursor,
@@ -205,8 +201,9 @@ final class OutgoingFeed {
                 frame.buildRows(),
                 featureVersionSupplier.getAsInt() >= FeatureVersions.CORRECTED_APPLY
                         ? frame.buildLogIndexes()
-                        : List.of()));
-        builders.returnBuilder(frame);
+                        : List.of());
+        closeOpenFrame();
+        sender.sendDeferrable(event);
         recordSentPosition(newPosition);
     }
 
@@ -215,7 +212,7 @@ final class OutgoingFeed {
         long nowNanos = clock.getMonotonicNanos();
         boolean isOnlyCheckpoint = mutations.isEmpty() && newPosition.checkpointKey() != null;
         if (isOnlyCheckpoint && nowNanos - lastPacedFrameNanos < EMPTY_COPY_FRAME_INTERVAL_NANOS) {
-            position = newPosition;
+            position.setPosition(newPosition);
             return;
         }
         unacknowledgedFrameCount++;
@@ -226,7 +223,7 @@ final class OutgoingFeed {
 
     /** Notes the position that the subscriber has once it has applied every event sent so far. */
     void recordSentPosition(FeedPosition newPosition) {
-        position = newPosition;
+        position.setPosition(newPosition);
         subscriberCursor = newPosition.cursor();
     }
 }

@@ -6,6 +6,7 @@ import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.PositionHolder;
 import io.rangeview.view.stream.RejectionCause;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.StreamEvent;
@@ -28,7 +29,7 @@ final class RangeSource {
     private final FeedIndex feedIndex;
     private final FeedControl control;
     private final Set<OutgoingFeed> feeds = new LinkedHashSet<>();
-    private FeedPosition released = FeedPosition.createUnbuilt(SegmentState.COMPLETE, 0);
+    private final PositionHolder released = new PositionHolder(FeedPosition.createUnbuilt(SegmentState.COMPLETE, 0));
     private RangeSchema checkedSchema;
     private Set<Integer> checkedSweptViewIds;
     private int liveFeedCount;
@@ -38,16 +39,17 @@ final class RangeSource {
     private final class Release {
         private final long afterIndex;
         private final List<OutgoingFeed> dueFeeds = new ArrayList<>();
-        private FeedPosition end = released;
+        private FeedPosition end;
         private long byteCount;
 
-        Release(long afterIndex) {
+        Release(long afterIndex, FeedPosition end) {
+            this.end = end;
             this.afterIndex = afterIndex;
         }
 
         void addBatch(DeltaBatch batch) {
             for (ViewDeltas.Cursor delta = batch.deltas().openCursor(); delta.advanceDelta(); ) {
-                if (delta.getIndex() > afterIndex && delta.getIndex() <= released.cursor()) {
+                if (delta.getIndex() > afterIndex && delta.getIndex() <= released.getCursor()) {
                     feedIndex.distributeDelta(replica.getRange(), delta, batch.writeTimeMicros(), dueFeeds);
                     byteCount += delta.getRowBytes();
                 }
@@ -89,7 +91,7 @@ final class RangeSource {
     }
 
     FeedPosition getReleasedPosition() {
-        return released;
+        return released.getPosition();
     }
 
     List<OutgoingFeed> listFeeds() {
@@ -158,13 +160,13 @@ final class RangeSource {
 
     /** Gives a feed that has no rows a position, once this replica has released one. */
     void startAtReleasedPosition(OutgoingFeed feed) {
-        long index = released.chain() == null ? replica.getAppliedIndex() : released.cursor();
+        long index = getReleasedPosition().chain() == null ? replica.getAppliedIndex() : released.getCursor();
         replica.getVerifier().awaitVerified(index, isVerified -> {
-            if (!isVerified || released.chain() == null) {
+            if (!isVerified || getReleasedPosition().chain() == null) {
                 control.rejectFeed(feed, RejectionCause.UNAVAILABLE);
             } else if (feed.getStage() != OutgoingFeed.Stage.CLOSED) {
-                feed.getSender().sendDeferrable(new StreamEvent.Start(feed.getNumber(), released));
-                feed.recordSentPosition(released);
+                feed.getSender().sendDeferrable(new StreamEvent.Start(feed.getNumber(), getReleasedPosition()));
+                feed.recordSentPosition(getReleasedPosition());
                 control.advanceFeed(feed);
             }
         });
@@ -190,7 +192,7 @@ final class RangeSource {
             for (ViewDeltas.Cursor delta = batch.deltas().openCursor(); delta.advanceDelta(); ) {
                 boolean isSubscribed = delta.getViewId() == feed.getViewId()
                         && feed.getViewRanges().get(delta.getViewRange());
-                if (isSubscribed && delta.getIndex() > cursor && delta.getIndex() <= released.cursor()) {
+                if (isSubscribed && delta.getIndex() > cursor && delta.getIndex() <= released.getCursor()) {
                     hasDeltas |= feed.addDelta(delta, batch.writeTimeMicros());
                 }
             }
@@ -206,20 +208,21 @@ final class RangeSource {
                     .filter(this::isBaseTableDamaged)
                     .forEach(feed -> control.rejectFeed(feed, RejectionCause.UNAVAILABLE));
         }
-        long previousIndex = released.cursor();
-        released = FeedPosition.createExact(verifiedIndex, verifiedChain);
+        long previousIndex = released.getCursor();
+        FeedPosition position = FeedPosition.createExact(verifiedIndex, verifiedChain);
+        released.setPosition(position);
         if (!recentDeltas.reachesBackTo(previousIndex)) {
             listFeeds().stream()
                     .filter(feed -> feed.getStage() == OutgoingFeed.Stage.LIVE && !canStartLiveFrames(feed))
                     .forEach(feed -> control.rejectFeed(feed, RejectionCause.QUEUE_FULL));
         }
-        Release release = new Release(previousIndex);
+        Release release = new Release(previousIndex, position);
         recentDeltas.releaseBatches(verifiedIndex, release::addBatch);
         release.sendFrames();
     }
 
     private FeedPosition getReleasedEnd(DeltaBatch batch) {
-        return batch.end().cursor() < released.cursor() ? batch.end() : released;
+        return batch.end().cursor() < released.getCursor() ? batch.end() : getReleasedPosition();
     }
 
     private void validateChain(OutgoingFeed feed) {

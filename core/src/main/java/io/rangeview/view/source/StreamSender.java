@@ -51,7 +51,9 @@ final class StreamSender {
     private record QueuedEvent(StreamEvent event, long byteCount, long queuedNanos) {}
 
     private static final class LaneState {
-        final ArrayDeque<QueuedEvent> queue = new ArrayDeque<>();
+        /** Replaced once it is empty, because a store into a young array needs no memory fence. */
+        ArrayDeque<QueuedEvent> queue = new ArrayDeque<>();
+
         long queuedBytes;
         long sentBytes;
         long storedBytes;
@@ -228,6 +230,9 @@ final class StreamSender {
             lane.queuedBytes -= queued.byteCount();
             lane.sentBytes += queued.byteCount();
             events.add(queued.event());
+        }
+        if (lane.queue.isEmpty() && events.size() > 1) {
+            lane.queue = new ArrayDeque<>();
         }
         int lagMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(lagNanos), 0, Integer.MAX_VALUE);
         return new SubscriberMessage(streamId, incarnation, name, ++lane.sequence, lagMillis, events);

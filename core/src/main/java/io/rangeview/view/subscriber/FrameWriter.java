@@ -59,7 +59,7 @@ final class FrameWriter {
         IncomingFeed feed = group.getFeed();
         group.setPosition(frame.position());
         if (usesPositionPages()) {
-            writer.markPositionChanged(group);
+            writer.markPositionChanged(group, frame.position());
         } else {
             writer.markFeedChanged(feed);
         }

@@ -6,6 +6,7 @@ import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.gate.GateStatus;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameRows;
+import io.rangeview.view.stream.PositionHolder;
 import io.rangeview.view.stream.ProbeStamp;
 import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.stream.StreamEvent;
@@ -22,7 +23,7 @@ final class SegmentGroup {
     private final IncomingFeed feed;
     private final BitSet viewRanges;
     private final Subscription subscription = new Subscription();
-    private FeedPosition position;
+    private final PositionHolder position;
     private @Nullable StagingArea staging;
     private boolean isCompletionFlushed;
     private boolean isRemoved;
@@ -33,8 +34,8 @@ final class SegmentGroup {
     SegmentGroup(IncomingFeed feed, BitSet viewRanges, FeedPosition position) {
         this.feed = feed;
         this.viewRanges = viewRanges;
-        this.position = position;
-        this.isCompletionFlushed = position.state() == SegmentState.COMPLETE;
+        this.position = new PositionHolder(position);
+        this.isCompletionFlushed = getState() == SegmentState.COMPLETE;
     }
 
     IncomingFeed getFeed() {
@@ -83,7 +84,7 @@ final class SegmentGroup {
         if (staging == null || subscription.getStage() != Subscription.Stage.COVERED) {
             return null;
         }
-        List<RowMutation> rows = staging.takeRows(viewRange, copied, position);
+        List<RowMutation> rows = staging.takeRows(viewRange, copied, getPosition());
         viewRanges.set(viewRange, rows != null);
         return rows;
     }
@@ -93,11 +94,11 @@ final class SegmentGroup {
     }
 
     FeedPosition getPosition() {
-        return position;
+        return position.getPosition();
     }
 
     SegmentState getState() {
-        return position.state();
+        return position.getState();
     }
 
     boolean isCompletionFlushed() {
@@ -145,16 +146,16 @@ final class SegmentGroup {
     }
 
     void setPosition(FeedPosition newPosition) {
-        if (!position.state().canAdvanceTo(newPosition.state())) {
+        if (!position.getState().canAdvanceTo(newPosition.state())) {
             throw new IllegalStateException("view " + feed.getViewId() + ", base range " + feed.getBaseRange()
-                    + ": segments cannot go from " + position.state() + " to " + newPosition.state());
+                    + ": segments cannot go from " + position.getState() + " to " + newPosition.state());
         }
-        position = newPosition;
+        position.setPosition(newPosition);
     }
 
     /** Takes the position up to which the source has sent its live feeds all deltas, and returns whether the cursor has moved. */
     boolean advanceCursor(FeedPosition released) {
-        boolean isAdvancing = subscription.isLive() && position.cursor() < released.cursor();
+        boolean isAdvancing = subscription.isLive() && position.getCursor() < released.cursor();
         if (isAdvancing) {
             setPosition(released);
         }
@@ -172,15 +173,15 @@ final class SegmentGroup {
     /** Returns whether {@code frame} may be applied: invariants I5 and I6. */
     boolean canApply(StreamEvent.Frame frame) {
         FeedPosition next = frame.position();
-        if (frame.fromCursor() != position.cursor()
-                || next.highWaterMark() < position.highWaterMark()
-                || !position.state().canAdvanceTo(next.state())) {
+        if (frame.fromCursor() != position.getCursor()
+                || next.highWaterMark() < position.getHighWaterMark()
+                || !position.getState().canAdvanceTo(next.state())) {
             return false;
         }
         return switch (frame.kind()) {
             case LIVE -> position.isExact() && next.isExact();
-            case CATCH_UP -> position.state() == SegmentState.COMPLETE;
-            case COPY -> position.state() == SegmentState.COPYING;
+            case CATCH_UP -> position.getState() == SegmentState.COMPLETE;
+            case COPY -> position.getState() == SegmentState.COPYING;
         };
     }
 
@@ -188,8 +189,8 @@ final class SegmentGroup {
     boolean canMergeGroup(SegmentGroup other) {
         return isProvenAndFlushed()
                 && other.isProvenAndFlushed()
-                && position.cursor() == other.position.cursor()
-                && Objects.equals(position.chain(), other.position.chain());
+                && position.getCursor() == other.position.getCursor()
+                && Objects.equals(getPosition().chain(), other.getPosition().chain());
     }
 
     /** Takes over the segments of {@code other}. This group must have no source. */
@@ -201,7 +202,7 @@ final class SegmentGroup {
     GateStatus getGateStatus() {
         ProbeStamp proof = subscription.getProof();
         GateStatus.Condition condition;
-        if (position.state() != SegmentState.COMPLETE) {
+        if (position.getState() != SegmentState.COMPLETE) {
             condition = GateStatus.Condition.BUILDING;
         } else if (!position.isExact()) {
             condition = GateStatus.Condition.CATCHING_UP;

@@ -124,10 +124,9 @@ final class ViewWriter {
         dispatcher.requestRun();
     }
 
-    /** As {@link #markFeedChanged}, after a live frame has changed only the position of {@code group}. It needs feature version 8. */
-    void markPositionChanged(SegmentGroup group) {
+    /** As {@link #markFeedChanged}, after a live frame has changed only the {@code position} of {@code group}. It needs feature version 8. */
+    void markPositionChanged(SegmentGroup group, FeedPosition position) {
         IncomingFeed feed = group.getFeed();
-        FeedPosition position = group.getPosition();
         if (feed.canUseSlot(group) && position.cursor() > 0 && position.chain() != null) {
             PositionPage page = getOrCreatePage(feed);
             page.setSlot(feed.getBaseRange(), position);

@@ -74,8 +74,7 @@ final class PositionPageTest {
         store.write(writes);
 
         assertThat(loadFeed(BASE_RANGE).findPosition(0)).isNull();
-        assertThat(requireNonNull(loadFeed(BASE_RANGE + 1).findPosition(0)))
-                .isEqualTo(RECORD_POSITION);
+        assertThat(requireNonNull(loadFeed(BASE_RANGE + 1).findPosition(0))).isEqualTo(RECORD_POSITION);
     }
 
     private WriteSet storePage() {
@@ -85,9 +84,14 @@ final class PositionPageTest {
         return writes;
     }
 
-    private IncomingFeed loadFeed(int baseRange) { return loadFeeds().stream().filter(feed -> feed.getBaseRange() == baseRange).findFirst().orElseThrow(); }
+    private IncomingFeed loadFeed(int baseRange) {
+        return loadFeeds().stream()
+                .filter(feed -> feed.getBaseRange() == baseRange)
+                .findFirst()
+                .orElseThrow();
+    }
 
-private List<IncomingFeed> loadFeeds() {
+    private List<IncomingFeed> loadFeeds() {
         return IncomingFeed.loadFeeds(store, layout, 2, 3);
     }
 }
