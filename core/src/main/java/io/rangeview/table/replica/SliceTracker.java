@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one replica's {@link SliceDigests} at its applied index, on the event loop. It loads the {@link StoredSlices} first. As the range is
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * failure leaves the slices as they were.
  */
 final class SliceTracker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SliceTracker.class);
+
     /** The sizes are sampled once the change log has grown by a quarter, within these bounds. */
     private static final int MIN_SAMPLING_INTERVAL_BYTES = 256 << 10;
 
@@ -230,6 +234,12 @@ final class SliceTracker {
                 filled.putSums(filled, opened.corrections());
                 digests.putSums(filled, laterDeltas);
                 hasUnstoredTables = true;
+                filled.listTableIds()
+                        .forEach(tableId -> LOGGER.info(
+                                "Range {}: table {} has digests of {} slices",
+                                replica.getRange(),
+                                tableId,
+                                filled.getSliceCount(tableId)));
             }
             finishWork();
         });

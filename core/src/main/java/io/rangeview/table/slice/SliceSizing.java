@@ -8,11 +8,11 @@ import io.rangeview.table.snapshot.HashedChunk;
 
 /** Chooses a table's slice count from the density of its records at a few tokens. A store's own estimates include the large cells. */
 public final class SliceSizing {
-    /** The digests then take at most 1/8,192 of a table's size. */
-    public static final int SLICE_BYTES = 32 << 10;
+    /** The digests then take at most 1/4,096 of a table's size. */
+    public static final int SLICE_BYTES = 16 << 10;
 
     /** A sole survivor reads a table with fewer slices whole. */
-    private static final int MIN_SLICE_COUNT = 128;
+    private static final int MIN_SLICE_COUNT = 256;
 
     private static final int SAMPLE_COUNT = 8;
 
