@@ -48,6 +48,7 @@ final class HostedGroup implements RaftGroup {
     private final ReplacementLogLimit.Share replacementLog;
     private long appliedIndex;
     private long durableIndex;
+    private long retainedIndex = Long.MAX_VALUE;
     private long announcedTerm;
     private boolean isScheduled;
     private @Nullable PendingResend pendingResend;
@@ -147,6 +148,11 @@ final class HostedGroup implements RaftGroup {
     @Override
     public long computeRedundantIndex() {
         return node.computeRedundantIndex();
+    }
+
+    @Override
+    public void retainEntriesAfter(long index) {
+        retainedIndex = index;
     }
 
     @Override
@@ -425,7 +431,7 @@ final class HostedGroup implements RaftGroup {
 
     /** Asks for a flush if that would release entries. It would not while a snapshot is being copied. */
     void requireFlush() {
-        if (appliedIndex > durableIndex) {
+        if (Math.min(appliedIndex, retainedIndex) > durableIndex) {
             notifier.requireFlush();
             scheduleFlush();
         }
@@ -434,7 +440,8 @@ final class HostedGroup implements RaftGroup {
     /** Releases the entries that are no longer needed, and learns which ones the log has deleted. */
     void maintainLog() {
         log.pinEntries(node.computePinnedIndex());
-        log.releaseEntries(node.computeReleasableIndex(durableIndex), node.getReplicatedIndex());
+        log.releaseEntries(
+                node.computeReleasableIndex(Math.min(durableIndex, retainedIndex)), node.getReplicatedIndex());
         node.compactTo(log.getBaseIndex());
         if (appliedIndex < Math.min(node.getBaseIndex(), node.getFirstCachedIndex() - 1)) {
             notifier.requireSnapshot(node.getBaseIndex());

@@ -33,6 +33,9 @@ public interface RaftGroup {
     /** See {@link RaftNode#setReplacementLogStart}. It has no effect before feature version 8. */
     void setReplacementLogStart(long index);
 
+    /** Keeps the entries after {@code index} on the disk, as a witness does, until a call with {@link Long#MAX_VALUE}. */
+    void retainEntriesAfter(long index);
+
     /** Returns whether this replica leads, and the log of a replacement that has no rows yet holds the recent commits. */
     boolean hasLoggingReplacement();
 

@@ -133,6 +133,9 @@ final class FakeLeader implements RaftGroup, LocalReplica {
     public void setReplacementLogStart(long index) {}
 
     @Override
+    public void retainEntriesAfter(long index) {}
+
+    @Override
     public boolean hasLoggingReplacement() {
         return false;
     }

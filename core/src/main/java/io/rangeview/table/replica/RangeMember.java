@@ -325,6 +325,10 @@ public final class RangeMember implements StateMachine {
         environment.counters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
         requestViewRebuild();
         BaseReplica driftedReplica = requireNonNull(replica);
+        if (driftedReplica.getDriftDetector().isSoleSurvivor()) {
+            // It can send no snapshot now, so an intact replica that returns must replay its log.
+            group.retainEntriesAfter(driftedReplica.getDriftDetector().getConfirmedIndex());
+        }
         if (driftedReplica.getFailedIndex() != 0) {
             applyFailures.recordFailure(getNodeId(), driftedReplica.getFailedIndex());
         }
@@ -344,6 +348,9 @@ public final class RangeMember implements StateMachine {
                 replica != null && replica.getDriftDetector().isSoleSurvivor()
                         ? replica.getDriftDetector().getConfirmedIndex()
                         : RaftNode.NO_REPLACEMENT_LOG);
+        if (!isSuspect || (!group.isLeader() && getReplicaIds().contains(group.getLeaderId()))) {
+            group.retainEntriesAfter(Long.MAX_VALUE);
+        }
         if (replica != null) {
             replica.handleTick();
         } else if (receiver != null) {

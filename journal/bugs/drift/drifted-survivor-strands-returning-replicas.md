@@ -1,0 +1,16 @@
+# Intact replicas that return to a drifted survivor wait for ever
+
+**Found by** the simulation's new scenario `drifted_survivors`, at seed 2.
+
+**How it showed.** Two replicas of a range with witnesses were down for 10 s. The survivor found that it had drifted, and other ranges filled its log meanwhile. The two returned with intact rows, and
+asked for a snapshot, which a damaged replica does not send. The range stayed unavailable, and `status` named the damaged rows. No write was lost.
+
+**Cause.** The witnesses keep the entries that only one replica holds, but only a leader sends entries, and the damaged survivor led. It had released them with its last flush.
+
+**Fix.** A sole survivor that finds drift keeps its log from its last confirmed index, as a witness does, until another replica leads or its rows are replaced. The returning replicas replay that log, match each other, and replace it.
+
+**Not chosen.** The survivor could yield to a witness. But it serves the range's intact tables, and a replica that has once been told to fetch a snapshot does not return to its rows.
+
+**Not covered.** A survivor that restarts forgets that index, and the entries may be gone before it finds the drift. `recover-range --keep` on an intact replica is then the documented remedy, which was not tried for this case.
+
+**Test.** `DriftedSurvivorRecoveryTest`.
