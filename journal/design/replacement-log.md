@@ -34,10 +34,8 @@ A background worker reads them, because they are scattered over gigabytes, and t
 `ReplacementLoggingTest` checks at each flush, under random faults, that two replicas have synced what is acknowledged, and that two with rows hold what a witness releases. The simulation's `replacement_logs` passed 50 seeds with all workloads;
 in 29 of its 54 double deaths a replacement was logging when the snapshots resumed.
 
-If the replacement also counts for what witnesses drop, all four tests of `ReplacementLoggingTest` fail, and none of the cluster's `ReplacementLogTest`.
+If the replacement also counts for what witnesses drop, all four tests of `ReplacementLoggingTest` fail, and so does [the simulation](two-failure-rules.md). `WitnessRelocationTest` cuts both witnesses' power between two chunks, and then needs their logs.
 
 On six real processes with ranges of 250 MB, writes failed for 1.4 s after two deaths, against 5.7 s in 0.5.0, in one run each under checked load. The copy took 7 s.
 
-## Open
-
-Writes still wait for the survivor's scan of all small cells, which is [projected](slice-digests.md) to take 17 s at 2 billion rows and 52 s at 6 billion. To accept them sooner, the audit would have to follow the writes slice by slice.
+Writes at first also waited for the survivor's scan of all small cells. The [audit](slice-digests.md) now follows them.

@@ -29,6 +29,12 @@ public record ClusterShape(
         return new ClusterShape(identity, options, nodeDownTimeout, backgroundRepairInterval, chunkDivisor, newSites);
     }
 
+    ClusterShape withNodeCount(int nodeCount) {
+        ClusterIdentity newIdentity = new ClusterIdentity(
+                identity.clusterId(), identity.clusterName(), identity.rangeCount(), identity.shardCount(), nodeCount);
+        return new ClusterShape(newIdentity, options, nodeDownTimeout, backgroundRepairInterval, chunkDivisor, sites);
+    }
+
     public static ClusterShape draw(SplittableRandom random) {
         ClusterIdentity identity = new ClusterIdentity(
                 new UUID(random.nextLong(), random.nextLong()),

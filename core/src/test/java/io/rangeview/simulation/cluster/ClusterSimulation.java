@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *       I7 even if the cluster heals it;
  *   <li>in the scenarios that promise it, that no request is refused: P6;
  *   <li>with {@link OperatorStalls}, that only the documented faults require an operator;
+ *   <li>with {@link SurvivorChecker}, what a sole survivor sends and what its witnesses release;
  *   <li>that no build, rebuild or repair fails;
  *   <li>that all jobs and moves end (I9), and that every stored replica then equals the model and its peers.
  * </ul>
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * with {@link Workload#TRANSACTIONS} strict serializability. {@link IndexClients} and {@link TotalsClients} have their own checks.
  */
 final class ClusterSimulation {
+    /** In the scenarios of survivors, the last of this many seeds selects {@link FaultSchedule#startWithSurvivor}. */
+    static final int SURVIVOR_SEED_INTERVAL = 4;
+
     private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
     private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
@@ -52,6 +56,7 @@ final class ClusterSimulation {
 
     private final Scenario scenario;
     private final Workload workload;
+    private final boolean startsWithSurvivor;
     private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final Clients clients;
@@ -66,7 +71,6 @@ final class ClusterSimulation {
     private final @Nullable CutClient cutClient;
     private final @Nullable TotalsClients totalsClients;
     private int chunkDivisor;
-    private boolean startsWithSurvivor;
 
     ClusterSimulation(Scenario scenario, long seed) {
         this(scenario, Workload.SHIPMENTS, seed);
@@ -75,6 +79,8 @@ final class ClusterSimulation {
     ClusterSimulation(Scenario scenario, Workload workload, long seed) {
         this.scenario = scenario;
         this.workload = workload;
+        this.startsWithSurvivor = (scenario == Scenario.FENCED_SURVIVORS || scenario == Scenario.REPLACEMENT_LOGS)
+                && Math.floorMod(seed, SURVIVOR_SEED_INTERVAL) == SURVIVOR_SEED_INTERVAL - 1;
         this.simulator = new Simulator(seed);
         this.cluster = new SimulatedCluster(simulator, scenario.drawShape(simulator.getRandom()));
         this.chunkDivisor = cluster.getShape().chunkDivisor();
@@ -214,16 +220,14 @@ final class ClusterSimulation {
         pagingClient.start();
     }
 
-    /** Selects {@link FaultSchedule#startWithSurvivor}. The replay command of a failure does not. */
-    void enableInitialSurvivor() {
-        startsWithSurvivor = true;
-    }
-
     private void runFaults() {
         if (scenario.isFullyAvailable()) {
             clients.requireAvailability(listTableIds());
         } else if (scenario == Scenario.WITNESS_TWO_DEAD_NODES) {
             clients.requireReadAvailability(listTableIds());
+        }
+        if (scenario == Scenario.REPLACEMENT_LOGS) {
+            cluster.getSurvivorChecker().startCheckingWitnesses();
         }
         FaultSchedule faults = new FaultSchedule(cluster, scenario);
         if (startsWithSurvivor) {

@@ -159,11 +159,11 @@ final class ClusterSimulationTest {
 
     /** Runs three seeds with only random faults, and one that must reach {@code eventName} before those start. */
     private static void runSurvivorScenario(Scenario scenario, Workload workload, String eventName) {
-        for (long seed = 0; seed < 3; seed++) {
+        for (long seed = 0; seed < ClusterSimulation.SURVIVOR_SEED_INTERVAL - 1; seed++) {
             new ClusterSimulation(scenario, workload, seed).run();
         }
-        ClusterSimulation simulation = new ClusterSimulation(scenario, workload, 0);
-        simulation.enableInitialSurvivor();
+        ClusterSimulation simulation =
+                new ClusterSimulation(scenario, workload, ClusterSimulation.SURVIVOR_SEED_INTERVAL - 1);
 
         simulation.run();
 

@@ -58,5 +58,9 @@ public enum Fault {
     /** One node or a rack stops, a further node crashes or is cut off from the running ones, and the stopped ones return long before it. */
     FAILURE_DURING_RESTART,
     /** As {@link #TWO_DEAD_NODES}, and no snapshot arrives for a long time afterwards. */
-    TWO_DEAD_NODES_WITHOUT_SNAPSHOTS
+    TWO_DEAD_NODES_WITHOUT_SNAPSHOTS,
+    /** As {@link #FAILURE_DURING_RESTART}, and the range's third replica restarts from an old disk. */
+    OLD_DISK_OF_SURVIVOR,
+    /** A running replica's rows are damaged, and both other replicas of one of its ranges crash. */
+    DRIFT_OF_SURVIVOR
 }

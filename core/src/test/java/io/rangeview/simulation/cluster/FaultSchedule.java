@@ -216,6 +216,8 @@ final class FaultSchedule {
                 (random.nextInt(3) == 0 ? cluster.getMachines() : List.of(machine)).forEach(this::fillDisk);
             case FAILURE_DURING_RESTART -> failNodeDuringRestart(machine);
             case TWO_DEAD_NODES_WITHOUT_SNAPSHOTS -> destroyTwoNodesWithoutSnapshots(machine);
+            case OLD_DISK_OF_SURVIVOR -> new SurvivorFaults(cluster, replicaFaults).restoreOldDiskOfSurvivor();
+            case DRIFT_OF_SURVIVOR -> new SurvivorFaults(cluster, replicaFaults).damageRowsOfSurvivor();
             case VIEW_LAG -> {
                 AtomicBoolean isActive = new AtomicBoolean(true);
                 reportViewLag(

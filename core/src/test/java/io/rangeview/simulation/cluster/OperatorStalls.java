@@ -14,7 +14,8 @@ public final class OperatorStalls {
     /** After this long without a replica, the other two can restart freely. */
     private static final Duration EXCLUSION_DELAY = Duration.ofSeconds(4);
 
-    private static final Set<Fault> DRIFT_FAULTS = EnumSet.of(Fault.SKIPPED_WRITE, Fault.STORED_DRIFT);
+    private static final Set<Fault> DRIFT_FAULTS =
+            EnumSet.of(Fault.SKIPPED_WRITE, Fault.STORED_DRIFT, Fault.DRIFT_OF_SURVIVOR);
 
     /** The faults that restart or silence a replica. */
     private static final Set<Fault> OUTAGES = EnumSet.of(

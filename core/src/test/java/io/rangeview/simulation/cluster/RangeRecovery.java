@@ -105,8 +105,8 @@ public final class RangeRecovery {
     /** Keeps a serving replica that the status does not call damaged. The choice between two is random. */
     private void keepServingReplica(int range, List<NodeStatus> statuses, Clients clients) {
         List<Long> servingIds = statuses.stream()
-                .filter(status ->
-                        status.replicas().stream().anyMatch(replica -> replica.range() == range && replica.isServing()))
+                .filter(status -> status.replicas().stream()
+                        .anyMatch(replica -> replica.range() == range && replica.isServing() && !replica.isWitness()))
                 .filter(status -> status.quorums().stream()
                         .noneMatch(quorum -> quorum.groupId() == range && quorum.waitCause() == WaitCause.DAMAGED_ROWS))
                 .map(NodeStatus::nodeId)

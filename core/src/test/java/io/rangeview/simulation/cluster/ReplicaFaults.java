@@ -271,7 +271,11 @@ final class ReplicaFaults {
         return hasBegun;
     }
 
-    private void crashFor(Machine machine, long durationNanos) {
+    SimulatedDisk copyDisk(Machine machine) {
+        return backups.copyDisk(machine);
+    }
+
+    void crashFor(Machine machine, long durationNanos) {
         if (machine.isAlive()) {
             machine.crash();
             cluster.getOperatorStalls().recordFault(Fault.CRASH, durationNanos);
@@ -279,7 +283,7 @@ final class ReplicaFaults {
         }
     }
 
-    private void restoreCopy(Machine machine, SimulatedDisk copy) {
+    void restoreCopy(Machine machine, SimulatedDisk copy) {
         if (machine.getDisk().getNodeId() != copy.getNodeId()) {
             endLossOnceHealthy();
             return;
@@ -299,7 +303,7 @@ final class ReplicaFaults {
         });
     }
 
-    private boolean beginLoss(String description) {
+    boolean beginLoss(String description) {
         if (isCopyLost || ClusterHealth.findReplicaProblem(cluster) != null) {
             return false;
         }
@@ -308,7 +312,7 @@ final class ReplicaFaults {
         return true;
     }
 
-    private void endLossOnceHealthy() {
+    void endLossOnceHealthy() {
         simulator.schedule(SECOND, () -> {
             if (ClusterHealth.findReplicaProblem(cluster) == null) {
                 isCopyLost = false;

@@ -97,11 +97,18 @@ enum Scenario {
     /** Fenced survivors serve reads, in any layout, while disks are restored and replicas move. */
     FENCED_SURVIVORS(Fault.FAILURE_DURING_RESTART, Fault.OLD_DISK, Fault.ADD_NODE, Fault.SCHEMA_CHANGE),
     /** Sole survivors accept writes that their replacements log, while nodes crash. */
-    REPLACEMENT_LOGS(Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS, Fault.CRASH, Fault.CONNECTION_RESET, Fault.SCHEMA_CHANGE);
+    REPLACEMENT_LOGS(Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS, Fault.CRASH, Fault.CONNECTION_RESET, Fault.SCHEMA_CHANGE),
+    /** Replicas that would be fenced survivors restart from old disks. */
+    OLD_SURVIVORS(Fault.OLD_DISK_OF_SURVIVOR),
+    /** Sole survivors beside witnesses apply writes to damaged rows. */
+    DRIFTED_SURVIVORS(Fault.DRIFT_OF_SURVIVOR);
 
     /** Mixed scenarios omit these, which compose other faults. */
-    private static final Set<Fault> COMPOSED_FAULTS =
-            Set.of(Fault.FAILURE_DURING_RESTART, Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS);
+    private static final Set<Fault> COMPOSED_FAULTS = Set.of(
+            Fault.FAILURE_DURING_RESTART,
+            Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS,
+            Fault.OLD_DISK_OF_SURVIVOR,
+            Fault.DRIFT_OF_SURVIVOR);
 
     private static final Set<Fault> SITE_FAULTS = Set.of(Fault.SITE_LOSS, Fault.PREFERRED_SITE_CHANGE);
     private static final Set<Fault> FIVE_VOTER_FAULTS =
@@ -148,6 +155,10 @@ enum Scenario {
             return ClusterShape.drawWithLayout(
                     random, random.nextInt(3) == 0 ? ReplicaLayout.FIVE_REPLICAS : ReplicaLayout.TWO_WITNESSES);
         }
+        if (this == OLD_SURVIVORS) {
+            // Any further node would reveal the old disk.
+            return ClusterShape.draw(random).withNodeCount(3);
+        }
         if (hasSites()) {
             ClusterShape shape = this == SITES && random.nextBoolean()
                     ? ClusterShape.drawWithLayout(random, ReplicaLayout.FIVE_REPLICAS)
@@ -163,6 +174,7 @@ enum Scenario {
 
     private boolean hasWitnesses() {
         return this == REPLACEMENT_LOGS
+                || this == DRIFTED_SURVIVORS
                 || EnumSet.range(WITNESS_DEAD_NODE, WITNESS_MIXED_SITES).contains(this);
     }
 

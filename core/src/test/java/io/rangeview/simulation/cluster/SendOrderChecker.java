@@ -160,6 +160,7 @@ public final class SendOrderChecker {
     }
 
     private void checkFrame(long sourceId, FeedPosition position) {
+        cluster.getSurvivorChecker().checkLiveFrame(sourceId, position.chain());
         Integer range = rangesByChain.get(position.chain());
         if (range == null || uncheckedRanges.get(range)) {
             return;

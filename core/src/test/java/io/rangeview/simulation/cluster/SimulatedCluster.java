@@ -42,6 +42,7 @@ public final class SimulatedCluster {
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private final ProofChecker proofChecker;
     private final RangeDrift rangeDrift;
+    private final SurvivorChecker survivorChecker;
     private CatchUpListener catchUpListener = (_, _, _) -> {};
     private double costFactor;
     private final List<Machine> machinesWithAllowedMarks = new ArrayList<>();
@@ -73,6 +74,8 @@ public final class SimulatedCluster {
         this.operatorStalls = new OperatorStalls(simulator);
         this.shape = shape;
         this.logOptions = logOptions;
+        this.survivorChecker =
+                new SurvivorChecker(this, new RangeLayout(shape.identity().rangeCount()));
         this.rangeDrift = new RangeDrift(new RangeLayout(shape.identity().rangeCount()));
         this.proofChecker =
                 new ProofChecker(this, new RangeLayout(shape.identity().rangeCount()));
@@ -227,9 +230,14 @@ public final class SimulatedCluster {
     void recordBaseWrites(Machine machine, WriteSet writes) {
         proofChecker.recordBaseWrites(machine, writes);
         rangeDrift.recordBaseWrites(machine, writes);
+        survivorChecker.recordBaseWrites(machine, writes);
         if (sendOrderChecker != null) {
             sendOrderChecker.recordBaseWrites(machine, writes);
         }
+    }
+
+    SurvivorChecker getSurvivorChecker() {
+        return survivorChecker;
     }
 
     public ProofChecker getProofChecker() {

@@ -3,6 +3,8 @@ package io.rangeview.simulation.view;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -19,7 +21,10 @@ import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
+import io.rangeview.view.stream.StreamEvent;
+import io.rangeview.view.stream.SubscriberMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +39,7 @@ final class UnfinishedBatchProofTest {
             .withName(Shipments.KEYSPACE, "other_by_driver")
             .withView(DRIVER_VIEW.view().withBaseTableId(OTHER_TABLE.id()));
 
-    private final ShipmentCluster cluster = new ShipmentCluster(1, 3);
+    private ShipmentCluster cluster = new ShipmentCluster(1, 3);
 
     @Test
     void succeedsIfTheTableOfTheBatchHasNoView() {
@@ -89,6 +94,29 @@ final class UnfinishedBatchProofTest {
                 .containsExactlyInAnyOrder(1, 2);
         CompletableFuture<ReadResult> serialRead = cluster.startRead(coordinator, DRIVER_VIEW, 0, true);
         assertThat(ClusterFixtures.isSuccessful(cluster, serialRead)).isFalse();
+    }
+
+    /** A node of release 0.5.0 could not decode a partial proof. */
+    @Test
+    void beforeTheFinalizationOnlyOtherViewsAreProven() {
+        cluster = ShipmentCluster.createWithFeatureVersion(
+                1, 3, cluster.getRangeCount(), FeatureVersions.CORRECTED_APPLY);
+        cluster.createView(DRIVER_VIEW);
+        List<StreamEvent> events = new ArrayList<>();
+        cluster.getCluster().getNetwork().setSendListener((_, _, channel, bytes) -> {
+            if (channel == Channel.FEED_SUBSCRIBER) {
+                events.addAll(SubscriberMessage.readFrom(new ByteReader(bytes)).events());
+            }
+        });
+
+        assertReadSucceedsDuringBatch();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(events)
+                .hasAtLeastOneElementOfType(StreamEvent.Proof.class)
+                .doesNotHaveAnyElementsOfTypes(StreamEvent.PartialProof.class);
+        assertThat(ClusterFixtures.isSuccessful(cluster, cluster.startRead(getLeader(0), DRIVER_VIEW, 0, false)))
+                .isFalse();
     }
 
     private void assertReadSucceedsDuringBatch() {
