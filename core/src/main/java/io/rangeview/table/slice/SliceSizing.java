@@ -24,18 +24,20 @@ public final class SliceSizing {
         long intervalWidth =
                 Long.divideUnsigned(keyspace.layout().getLastToken(keyspace.range()) - firstToken, SAMPLE_COUNT);
         double sampledShare = 0;
+        double sampledBytes = 0;
         for (int sampleIndex = 0; sampleIndex < SAMPLE_COUNT; sampleIndex++) {
             long startToken = firstToken + sampleIndex * intervalWidth;
             KeyRange keys = RowKeys.getTokenKeyRange(tableId, startToken, startToken + intervalWidth - 1);
-            KeyRange remainingKeys =
-                    HashedChunk.hashRows(store, keys, sliceBytes).remainingKeys();
+            HashedChunk sample = HashedChunk.hashRows(store, keys, sliceBytes);
+            KeyRange remainingKeys = sample.remainingKeys();
+            sampledBytes += sample.byteCount();
             if (remainingKeys == null) {
                 return 0;
             }
             sampledShare +=
                     (RowKeys.getToken(remainingKeys.start()) - startToken) / (SAMPLE_COUNT * (double) intervalWidth);
         }
-        double sliceCount = Math.min(SAMPLE_COUNT / sampledShare, SliceDigests.getMaxSliceCount(keyspace));
+        double sliceCount = Math.min(sampledBytes / sampledShare / sliceBytes, SliceDigests.getMaxSliceCount(keyspace));
         return sliceCount < MIN_SLICE_COUNT ? 0 : Integer.highestOneBit((int) sliceCount);
     }
 }

@@ -213,6 +213,7 @@ final class SliceDigestTest {
             });
         }
         cluster.runFor(Duration.ofSeconds(10));
+        survivor.getDisk().getBaseStore().flush();
         cluster.writeRows(leader, 10, 3, MANIFEST_BYTES);
         survivor.crash();
         survivor.start();
@@ -220,6 +221,23 @@ final class SliceDigestTest {
 
         assertThat(countCheckedSlices(survivor)).isGreaterThan(100);
         assertThat(countCheckedSlices(leader)).isGreaterThan(100);
+    }
+
+    @Test
+    void restartedReplicaUsesItsStoredSlicesWithoutAScan() {
+        fillSlices();
+        survivor.getDisk().getBaseStore().flush();
+        survivor.crash();
+        cluster.writeRows(leader, 10, 3, MANIFEST_BYTES);
+        long startBytes = getReadBytes();
+        survivor.start();
+        cluster.waitUntilHealthy();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        writeAndKillOtherReplicas(0, ShipmentCluster.createUpsert(0, 2, 10));
+
+        assertThat(waitUntilServing()).isTrue();
+        assertThat(getReadBytes() - startBytes).as("bytes read").isLessThan(TABLE_BYTES / 2);
     }
 
     private void fillSlices() {
