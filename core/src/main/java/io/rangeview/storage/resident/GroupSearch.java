@@ -17,6 +17,9 @@ final class GroupSearch {
     /** Larger records stream from memory. */
     private static final int MAX_PREFETCHED_BYTES = 640;
 
+    private static final int TYPICAL_RECORD_BYTES = 384;
+    private static final int LINES_PER_KEY = 10;
+
     /** The search of one key. */
     static final class Probe {
         final LeafTree tree;
@@ -91,11 +94,15 @@ final class GroupSearch {
 
     private final Probe[] probes;
     private final Probe[] openProbes;
+    private final @Nullable Leaf[] leaves;
+    private final LineBatch lines;
     private int keyCount;
 
     GroupSearch(int capacity) {
         probes = new Probe[capacity];
         openProbes = new Probe[capacity];
+        leaves = new Leaf[capacity];
+        lines = new LineBatch(LINES_PER_KEY * capacity);
     }
 
     /** Loads the records of {@code keys}, or the slots that show their absence. A single key would gain nothing. */
@@ -104,7 +111,7 @@ final class GroupSearch {
         for (int firstIndex = 0; firstIndex + 1 < keyCount; firstIndex += MAX_KEY_COUNT) {
             var search = new GroupSearch(Math.min(keyCount - firstIndex, MAX_KEY_COUNT));
             for (int index = firstIndex; index < firstIndex + search.probes.length; index++) {
-                search.addKey(tree, keys.getKey(index, new ByteSlice()), RecordFinder.TYPICAL_RECORD_BYTES);
+                search.addKey(tree, keys.getKey(index, new ByteSlice()), TYPICAL_RECORD_BYTES);
             }
             search.findLeaves();
         }
@@ -133,40 +140,32 @@ final class GroupSearch {
 
     /** Returns the number of {@code openProbes}, whose hints are missing or outdated. */
     private int followHints() {
-        long sum = 0;
         for (int index = 0; index < keyCount; index++) {
-            sum += probes[index].tree.getHints().prefetchHint(probes[index].hash);
+            lines.addLine(probes[index].tree.getHints().getBucketAddress(probes[index].hash));
         }
+        lines.loadLines();
         for (int index = 0; index < keyCount; index++) {
             Probe probe = probes[index];
             probe.hint = probe.tree.getHints().findHint(probe.hash);
+            probe.tree.addHintedLines(probe.hint, probe.recordBytes, lines);
         }
         for (int index = 0; index < keyCount; index++) {
-            Probe probe = probes[index];
-            probe.leaf = probe.tree.findHintedLeaf(probe.hint);
+            leaves[index] = probes[index].tree.findHintedLeaf(probes[index].hint);
         }
-        for (int index = 0; index < keyCount; index++) {
-            Leaf leaf = probes[index].leaf;
-            sum += leaf == null ? 0 : leaf.prefetchFields();
-        }
-        for (int index = 0; index < keyCount; index++) {
-            Probe probe = probes[index];
-            sum += probe.tree.prefetchHintedRecord(probe.hint, probe.recordBytes);
-        }
+        prefetchLeaves(keyCount);
+        lines.loadLines();
         int openCount = 0;
         for (int index = 0; index < keyCount; index++) {
             Probe probe = probes[index];
-            Leaf leaf = probe.leaf;
+            Leaf leaf = leaves[index];
             if (leaf != null && leaf.isReadableIn(probe.tree)) {
+                probe.leaf = leaf;
                 probe.slotIndex = probe.isAppended() ? -1 : leaf.findHintedSlot(probe.hint, probe.key);
-            } else {
-                probe.leaf = null;
             }
             if (probe.slotIndex < 0) {
                 openProbes[openCount++] = probe;
             }
         }
-        Prefetch.keepLoads(sum);
         return openCount;
     }
 
@@ -228,33 +227,34 @@ final class GroupSearch {
     }
 
     private void searchLeaves(int openCount) {
+        for (int index = 0; index < openCount; index++) {
+            leaves[index] = openProbes[index].leaf;
+        }
+        prefetchLeaves(openCount);
+        for (int index = 0; index < openCount; index++) {
+            Leaf leaf = leaves[index];
+            if (leaf != null && leaf.isReadableIn(openProbes[index].tree) && !openProbes[index].isAppended()) {
+                leaf.addSlotLines(lines);
+            } else {
+                leaves[index] = null;
+            }
+        }
+        lines.loadLines();
+        for (int index = 0; index < openCount; index++) {
+            Leaf leaf = leaves[index];
+            if (leaf != null) {
+                leaf.addCandidateLines(
+                        leaf.findCandidates(openProbes[index].key), openProbes[index].recordBytes, lines);
+            }
+        }
+        lines.loadLines();
+    }
+
+    private void prefetchLeaves(int leafCount) {
         long sum = 0;
-        for (int index = 0; index < openCount; index++) {
-            Leaf leaf = openProbes[index].leaf;
+        for (int index = 0; index < leafCount; index++) {
+            Leaf leaf = leaves[index];
             sum += leaf == null ? 0 : leaf.prefetchFields();
-        }
-        int searchedCount = 0;
-        for (int index = 0; index < openCount; index++) {
-            Probe probe = openProbes[index];
-            if (probe.leaf != null && probe.leaf.isReadableIn(probe.tree)) {
-                sum += probe.isAppended()
-                        ? probe.leaf.prefetchFreeBytes(probe.recordBytes)
-                        : probe.leaf.prefetchSlots();
-                openProbes[searchedCount] = probe;
-                searchedCount += probe.isAppended() ? 0 : 1;
-            }
-        }
-        for (int index = 0; index < searchedCount; index++) {
-            Probe probe = openProbes[index];
-            probe.candidates = probe.leaf == null ? 0 : probe.leaf.findCandidates(probe.key);
-        }
-        for (int index = 0; index < searchedCount; index++) {
-            Probe probe = openProbes[index];
-            if (probe.leaf != null) {
-                sum += Prefetch.isEmpty(probe.candidates)
-                        ? probe.leaf.prefetchFreeBytes(probe.recordBytes)
-                        : probe.leaf.prefetchCandidates(probe.candidates);
-            }
         }
         Prefetch.keepLoads(sum);
     }

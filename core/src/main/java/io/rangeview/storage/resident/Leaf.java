@@ -222,10 +222,26 @@ final class Leaf extends LeafLatch {
                 + (readsSlots ? prefetchBytes(0, recordCount * SLOT_BYTES) : 0);
     }
 
-    /** Loads the bytes that an inserted record of {@code recordBytes} would take. */
-    long prefetchFreeBytes(int recordBytes) {
+    void addSlotLines(LineBatch lines) {
+        lines.addLines(address, Math.min(recordCount, MAX_PREFETCHED_SLOTS) * SLOT_BYTES);
+    }
+
+    /** Adds the records that a search among {@code candidates} reads first, and the bytes that an inserted record would take. */
+    void addCandidateLines(int candidates, int recordBytes, LineBatch lines) {
+        int startIndex = Prefetch.getStartIndex(candidates);
+        int count = Prefetch.getEndIndex(candidates) - startIndex;
+        if (count == 1) {
+            lines.addLines(getRecordAddress(startIndex), Math.min(getCapacity(startIndex), recordBytes));
+            return;
+        }
+        for (int pivot = 1; pivot <= Math.min(count, Prefetch.PIVOT_COUNT); pivot++) {
+            int index = count <= Prefetch.PIVOT_COUNT
+                    ? startIndex + pivot - 1
+                    : Prefetch.getPivotIndex(startIndex, startIndex + count, pivot);
+            lines.addLines(getRecordAddress(index), TYPICAL_KEY_END);
+        }
         int endOffset = firstRecordOffset;
-        return prefetchBytes(Math.max(0, endOffset - recordBytes), Math.min(endOffset, recordBytes));
+        lines.addLines(address + Math.max(0, endOffset - recordBytes), Math.min(endOffset, recordBytes));
     }
 
     /** Returns the index of {@code key}, or the complement of the index at which it belongs. The leaf must contain that key. */
@@ -271,7 +287,7 @@ final class Leaf extends LeafLatch {
     }
 
     /** Of many slots it loads only those that the first steps of a search read, because each line costs memory bandwidth. */
-    long prefetchSlots() {
+    private long prefetchSlots() {
         int count = recordCount;
         if (count <= MAX_PREFETCHED_SLOTS) {
             return prefetchBytes(0, count * SLOT_BYTES);
@@ -284,7 +300,7 @@ final class Leaf extends LeafLatch {
     }
 
     /** A single candidate is probably the record that the caller copies or overwrites, so all of it is loaded. */
-    long prefetchCandidates(int candidates) {
+    private long prefetchCandidates(int candidates) {
         int startIndex = Prefetch.getStartIndex(candidates);
         int endIndex = Prefetch.getEndIndex(candidates);
         if (endIndex - startIndex <= 1) {

@@ -98,17 +98,30 @@ final class LeafTree {
         return hint != SlotHints.NO_HINT && allocator.isValidPage(pageIndex) ? allocator.findLeaf(pageIndex) : null;
     }
 
-    /** Loads the slot of {@code hint}, and {@code recordBytes} of its record.  A change log record is not overwritten. */
-    long prefetchHintedRecord(long hint, int recordBytes) {
+    /** Adds the slot of {@code hint}, and {@code recordBytes} of its record. A change log record is followed by one below it. */
+    void addHintedLines(long hint, int recordBytes, LineBatch lines) {
         int pageIndex = SlotHints.getPageIndex(hint);
         if (hint == SlotHints.NO_HINT || !allocator.isValidPage(pageIndex)) {
-            return 0;
+            return;
         }
         long address = allocator.getAddress(pageIndex);
         int offset = SlotHints.getRecordOffset(hint) & (pool.getPageBytes() - 1);
-        int byteCount = Math.min(family == Family.CHANGE_LOG ? 0 : recordBytes, pool.getPageBytes() - offset);
+        lines.addLine(address + Math.min(offset, SlotHints.getSlotIndex(hint) * Leaf.SLOT_BYTES));
+        if (family == Family.CHANGE_LOG) {
+            lines.addLines(
+                    address + Math.max(0, offset - recordBytes),
+                    Math.min(offset, recordBytes) + RecordFormat.HEADER_BYTES);
+        } else {
+            lines.addLines(address + offset, Math.min(recordBytes, pool.getPageBytes() - offset));
+        }
+    }
+
+    /** Loads the slot of {@code hint}, which has a leaf, and the start of its record. */
+    long prefetchHintedRecord(long hint) {
+        long address = allocator.getAddress(SlotHints.getPageIndex(hint));
+        int offset = SlotHints.getRecordOffset(hint) & (pool.getPageBytes() - 1);
         return NativeMemory.getByte(address + Math.min(offset, SlotHints.getSlotIndex(hint) * Leaf.SLOT_BYTES))
-                + Prefetch.loadLines(address + offset, byteCount);
+                + NativeMemory.getByte(address + offset);
     }
 
     Family getFamily() {

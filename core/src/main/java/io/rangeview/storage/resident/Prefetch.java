@@ -44,10 +44,6 @@ final class Prefetch {
         return (char) candidates;
     }
 
-    static boolean isEmpty(int candidates) {
-        return getStartIndex(candidates) == getEndIndex(candidates);
-    }
-
     /** {@code pivot} counts from 1. */
     static int getPivotIndex(int startIndex, int endIndex, int pivot) {
         return startIndex + (endIndex - startIndex) * pivot / (PIVOT_COUNT + 1);

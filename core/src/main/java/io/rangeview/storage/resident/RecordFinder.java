@@ -15,8 +15,6 @@ final class RecordFinder {
         UNKNOWN
     }
 
-    static final int TYPICAL_RECORD_BYTES = 384;
-
     private RecordFinder() {}
 
     /** Makes {@code value} refer to the value of {@code key}, which is copied to {@code buffer} if it fits. A null {@code value} copies nothing. */
@@ -33,8 +31,7 @@ final class RecordFinder {
         Leaf leaf = tree.findHintedLeaf(hint);
         long stamp = LeafLatch.NO_STAMP;
         if (leaf != null) {
-            long sum = leaf.prefetchFields() + tree.prefetchHintedRecord(hint, TYPICAL_RECORD_BYTES);
-            Prefetch.keepLoads(sum);
+            Prefetch.keepLoads(leaf.prefetchFields() + tree.prefetchHintedRecord(hint));
             stamp = leaf.isReadableIn(tree) ? leaf.tryStartRead() : stamp;
         }
         if (leaf != null && stamp != LeafLatch.NO_STAMP) {

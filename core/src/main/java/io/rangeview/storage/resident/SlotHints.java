@@ -50,11 +50,6 @@ final class SlotHints {
         address = Math.ceilDiv(memory.address(), alignment) * alignment;
     }
 
-    /** See {@link Prefetch}. */
-    long prefetchHint(long keyHash) {
-        return NativeMemory.getByte(getBucketAddress(keyHash));
-    }
-
     /** Returns {@link #NO_HINT} if there is none. */
     long findHint(long keyHash) {
         long bucketAddress = getBucketAddress(keyHash);
@@ -104,7 +99,7 @@ final class SlotHints {
         return (int) (hint >>> SLOT_SHIFT) & SLOT_MASK;
     }
 
-    private long getBucketAddress(long keyHash) {
+    long getBucketAddress(long keyHash) {
         return address + Math.unsignedMultiplyHigh(keyHash, bucketCount) * BUCKET_BYTES;
     }
 
