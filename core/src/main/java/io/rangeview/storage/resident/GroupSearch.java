@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * takes no latch, so its results are guesses. One thread uses it at a time.
  */
 final class GroupSearch {
-    static final int MAX_KEY_COUNT = 32;
+    static final int MAX_KEY_COUNT = 64;
 
     /** Larger records stream from memory. */
     private static final int MAX_PREFETCHED_BYTES = 640;

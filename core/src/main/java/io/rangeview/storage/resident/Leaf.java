@@ -52,6 +52,10 @@ final class Leaf extends LeafLatch {
     @Nullable
     Leaf nextLeaf;
 
+    /** Only a guess, because it is written without this leaf's latch. */
+    @Nullable
+    Leaf previousLeaf;
+
     short lastInsertIndex;
     int replacedRowCount;
 
@@ -214,12 +218,19 @@ final class Leaf extends LeafLatch {
         return (long) lowKey.length + (high == null ? 0 : high.length);
     }
 
-    /** Loads what a scan reads first, and the fields of the next leaf. */
-    long prefetchForScan(boolean readsSlots) {
-        Leaf next = nextLeaf;
+    /** Loads what a scan reads first, and the fields of the leaf that it reads next. */
+    long prefetchForScan(boolean readsSlots, boolean isReversed) {
+        Leaf next = isReversed ? previousLeaf : nextLeaf;
         return prefetchBounds()
                 + (next == null ? 0 : next.prefetchFields())
                 + (readsSlots ? prefetchBytes(0, recordCount * SLOT_BYTES) : 0);
+    }
+
+    void setNextLeaf(@Nullable Leaf leaf) {
+        nextLeaf = leaf;
+        if (leaf != null) {
+            leaf.previousLeaf = this;
+        }
     }
 
     void addSlotLines(LineBatch lines) {

@@ -122,13 +122,13 @@ final class LeafCursor extends BatchCursor {
             nextLeaf = null;
             long stamp = leaf == null ? LeafLatch.NO_STAMP : leaf.tryStartRead();
             if (leaf != null && stamp != LeafLatch.NO_STAMP) {
-                Prefetch.keepLoads(leaf.prefetchForScan(readsRecords(leaf, leafView)));
+                Prefetch.keepLoads(leaf.prefetchForScan(readsRecords(leaf, leafView), isReversed));
             }
             if (leaf != null
                     && stamp != LeafLatch.NO_STAMP
                     && (isReversed ? leaf.containsPredecessor(end) : leaf.containsKey(start))) {
                 selectRecords(leaf, leafView);
-                Leaf followingLeaf = isReversed ? null : leaf.nextLeaf;
+                Leaf followingLeaf = isReversed ? leaf.previousLeaf : leaf.nextLeaf;
                 // The first validation bounds the size of the copy.
                 if (leaf.validateRead(stamp)) {
                     copyRecords(leaf);
@@ -249,7 +249,8 @@ final class LeafCursor extends BatchCursor {
                 startIndex = index;
                 batchStart = record.key();
                 knownGaps[index] = true;
-            } else if (resolvedBytes > MAX_RESOLVED_BYTES) {
+ nextLeaf = null;
+ } else if (resolvedBytes > MAX_RESOLVED_BYTES) {
                 endIndex = index + 1;
                 batchEnd = KeyRange.getSuccessor(record.key());
                 knownGaps[endIndex] = true;

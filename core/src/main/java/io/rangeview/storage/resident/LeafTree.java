@@ -175,8 +175,10 @@ final class LeafTree {
     /** Passes each leaf that overlaps {@code keys} to {@code change}, latched and in key order, and merges those that it has left sparse. */
     void changeLeaves(KeyRange keys, Consumer<Leaf> change) {
         var position = new ByteSlice(keys.start());
+        Leaf nextLeaf = null;
         while (true) {
-            Leaf leaf = latchLeaf(position);
+            Leaf leaf = nextLeaf != null && tryLatchLeaf(nextLeaf, LeafLatch.NO_STAMP, position, true) ? nextLeaf : latchLeaf(position);
+            nextLeaf = leaf.nextLeaf;
             int previousBytes = leaf.getUsedBytes();
             change.accept(leaf);
             byte[] lowKey = leaf.getLowKey();
@@ -222,7 +224,7 @@ final class LeafTree {
         right.registerPage();
         right.setGapBefore(0, leaf.hasGapBefore(splitIndex));
         right.appendRecords(leaf, splitIndex, recordCount);
-        right.nextLeaf = leaf.nextLeaf;
+        right.setNextLeaf(leaf.nextLeaf);
         right.lastInsertIndex = -1;
 
         leaf.truncateRecords(splitIndex, separator);
@@ -230,7 +232,7 @@ final class LeafTree {
         if (family != Family.CHANGE_LOG || splitIndex < recordCount) {
             compactLeaf(leaf);
         }
-        leaf.nextLeaf = right;
+        leaf.setNextLeaf(right);
         waitForLatch(directory);
         directory.addLeaf(right);
         directory.unlatch();
@@ -283,7 +285,9 @@ final class LeafTree {
             right.setGapBefore(0, rightSource.hasGapBefore(movedCount));
             right.appendRecords(rightSource, movedCount, rightSource.getRecordCount());
         } else {
-            left.nextLeaf = right.nextLeaf;
+            left.setNextLeaf(right.nextLeaf);
+ right.setNextLeaf(null);
+ right.previousLeaf = null;
         }
         waitForLatch(directory);
         directory.removeLeaf(rightSource.getLowKey());
