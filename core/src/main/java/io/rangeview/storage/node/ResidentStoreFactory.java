@@ -39,20 +39,17 @@ final class ResidentStoreFactory implements AutoCloseable {
         this.loadThreads = startThreads("interval-load", LOAD_THREAD_COUNT, ThreadPriority.FOREGROUND);
     }
 
+    /** The unflushed rows are the recently used ones, so they also serve as cache. */
     ResidentStore openBaseStore(DiskTier tier, long minCacheBytes, long maxCacheBytes) {
         ResidentStore store = openStore(
-                tier,
-                minCacheBytes + getUnflushedShareBytes(),
-                maxCacheBytes + getUnflushedShareBytes(),
-                true,
-                "base",
-                BASE_THREAD_NAME);
+                tier, minCacheBytes + checkpointBytes, maxCacheBytes + checkpointBytes, true, "base", BASE_THREAD_NAME);
         store.loadFirstRows();
         return store;
     }
 
+    /** Unflushed rows fill their leaves by two thirds, and displace cached ones, which only repeated reads bring back. */
     ResidentStore openViewStore(DiskTier tier, long cacheBytes) {
-        long capacityBytes = cacheBytes + getUnflushedShareBytes();
+        long capacityBytes = cacheBytes + 2 * checkpointBytes;
         return openStore(tier, capacityBytes, capacityBytes, false, "view", VIEW_THREAD_NAME);
     }
 
@@ -60,11 +57,6 @@ final class ResidentStoreFactory implements AutoCloseable {
     @Override
     public void close() {
         executors.forEach(ExecutorService::close);
-    }
-
-    /** A store has up to two checkpoints of unflushed writes, and about one on average. Its cache yields to the rest. */
-    private long getUnflushedShareBytes() {
-        return checkpointBytes * 3 / 2;
     }
 
     private ResidentStore openStore(

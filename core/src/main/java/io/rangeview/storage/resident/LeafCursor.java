@@ -249,8 +249,8 @@ final class LeafCursor extends BatchCursor {
                 startIndex = index;
                 batchStart = record.key();
                 knownGaps[index] = true;
- nextLeaf = null;
- } else if (resolvedBytes > MAX_RESOLVED_BYTES) {
+                nextLeaf = null;
+            } else if (resolvedBytes > MAX_RESOLVED_BYTES) {
                 endIndex = index + 1;
                 batchEnd = KeyRange.getSuccessor(record.key());
                 knownGaps[endIndex] = true;

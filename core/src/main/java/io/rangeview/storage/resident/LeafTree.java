@@ -177,7 +177,9 @@ final class LeafTree {
         var position = new ByteSlice(keys.start());
         Leaf nextLeaf = null;
         while (true) {
-            Leaf leaf = nextLeaf != null && tryLatchLeaf(nextLeaf, LeafLatch.NO_STAMP, position, true) ? nextLeaf : latchLeaf(position);
+            Leaf leaf = nextLeaf != null && tryLatchLeaf(nextLeaf, LeafLatch.NO_STAMP, position, true)
+                    ? nextLeaf
+                    : latchLeaf(position);
             nextLeaf = leaf.nextLeaf;
             int previousBytes = leaf.getUsedBytes();
             change.accept(leaf);
@@ -286,8 +288,8 @@ final class LeafTree {
             right.appendRecords(rightSource, movedCount, rightSource.getRecordCount());
         } else {
             left.setNextLeaf(right.nextLeaf);
- right.setNextLeaf(null);
- right.previousLeaf = null;
+            right.setNextLeaf(null);
+            right.previousLeaf = null;
         }
         waitForLatch(directory);
         directory.removeLeaf(rightSource.getLowKey());

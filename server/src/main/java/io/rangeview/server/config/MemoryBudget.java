@@ -73,6 +73,9 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
     /** glibc's maximum. A smaller allocation reuses freed memory, whereas a new mapping takes a fault for each page. */
     private static final long MMAP_THRESHOLD_BYTES = 32 * MEBIBYTE;
 
+    /** Below a block of a memtable, so that each flush returns its memory. */
+    private static final long SMALL_MMAP_THRESHOLD_BYTES = 128 << 10;
+
     public MemoryBudget {
         if (totalBytes < MIN_TOTAL_BYTES) {
             throw new ConfigurationException(
@@ -191,6 +194,10 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
             // waits whenever a preempted background thread holds the arena's lock.
             options.add("-Dio.netty.allocator.lowMemory=false");
         }
+        if (isSmallNode() && OperatingSystem.isLinux()) {
+            // Flushes, compactions and the compiler leave about 50 MiB free within malloc's heap.
+            options.add("-XX:TrimNativeHeapInterval=2000");
+        }
         if (hasElasticHeap()) {
             options.addAll(List.of(
                     "-XX:MaxNewSize=" + heapMebibytes * MAX_YOUNG_PERCENT / 100 + "m",
@@ -219,9 +226,10 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
      * core, which exceeds the budget. See journal/design/footprint.md.
      */
     public String getMallocTunables() {
+        long thresholdBytes = isSmallNode() ? SMALL_MMAP_THRESHOLD_BYTES : MMAP_THRESHOLD_BYTES;
         return "glibc.malloc.arena_max=" + Math.clamp(totalBytes / BYTES_PER_MALLOC_ARENA, 1, MAX_MALLOC_ARENA_COUNT)
-                + ":glibc.malloc.mmap_threshold=" + MMAP_THRESHOLD_BYTES + ":glibc.malloc.trim_threshold="
-                + 2 * MMAP_THRESHOLD_BYTES + (usesHugePages() ? ":glibc.malloc.hugetlb=1" : "");
+                + ":glibc.malloc.mmap_threshold=" + thresholdBytes + ":glibc.malloc.trim_threshold="
+                + 2 * thresholdBytes + (usesHugePages() ? ":glibc.malloc.hugetlb=1" : "");
     }
 
     private long getMinHeapBytes() {
