@@ -201,9 +201,9 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         if (hasElasticHeap()) {
             options.addAll(List.of(
                     "-XX:MaxNewSize=" + heapMebibytes * MAX_YOUNG_PERCENT / 100 + "m",
-                    // With the defaults, ordinary load would expand the heap, and nothing would shrink it.
-                    "-XX:MinHeapFreeRatio=5",
-                    "-XX:MaxHeapFreeRatio=15",
+                    // The heap follows the live objects, which stay well below the threshold that starts a marking.
+                    "-XX:MinHeapFreeRatio=40",
+                    "-XX:MaxHeapFreeRatio=50",
                     "-XX:GCTimeRatio=6",
                     // What survives two collections is long-lived.
                     "-XX:MaxTenuringThreshold=2",
