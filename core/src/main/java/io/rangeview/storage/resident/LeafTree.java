@@ -120,7 +120,7 @@ final class LeafTree {
     long prefetchHintedRecord(long hint) {
         long address = allocator.getAddress(SlotHints.getPageIndex(hint));
         int offset = SlotHints.getRecordOffset(hint) & (pool.getPageBytes() - 1);
-        return NativeMemory.getByte(address + Math.min(offset, SlotHints.getSlotIndex(hint) * Leaf.SLOT_BYTES))
+        return (long) NativeMemory.getByte(address + Math.min(offset, SlotHints.getSlotIndex(hint) * Leaf.SLOT_BYTES))
                 + NativeMemory.getByte(address + offset);
     }
 
