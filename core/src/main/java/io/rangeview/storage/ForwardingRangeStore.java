@@ -77,6 +77,11 @@ public abstract class ForwardingRangeStore implements RangeStore {
     }
 
     @Override
+    public void prefetchResidentRows(KeyBatch keys) {
+        stores.prefetchResidentRows(keys);
+    }
+
+    @Override
     public void startMaintenance(MaintenancePacer pacer) {
         stores.startMaintenance(pacer);
     }

@@ -78,6 +78,9 @@ public interface Store extends StoreReader {
     /** Reads the uncached {@code keys} of {@link Family#ROWS} together, to speed up the next {@link #get} of each. */
     default void prefetchRows(List<byte[]> keys) {}
 
+    /** As {@link ResidentAccess#prefetchRows}, for the next {@link #get} of any thread. */
+    default void prefetchResidentRows(KeyBatch keys) {}
+
     /**
      * Makes the store keep the values of each large range together. From then on a damaged value reads as empty instead of failing the
      * store, so readers must check values against their hashes. A node calls this before {@link #startMaintenance}.

@@ -204,6 +204,11 @@ public final class ResidentStore implements Stores, AutoCloseable {
     }
 
     @Override
+    public void prefetchResidentRows(KeyBatch keys) {
+        GroupSearch.prefetchRecords(memory.getTree(Family.ROWS), keys);
+    }
+
+    @Override
     public void setRangeHandler(RangeHandler handler) {
         tier.setRangeHandler(handler);
     }

@@ -21,6 +21,7 @@ import io.rangeview.schema.Table;
 import io.rangeview.storage.KeyBatch;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.HeaderPages;
+import io.rangeview.table.edit.StampOrigin;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.image.ImageLog;
@@ -28,7 +29,6 @@ import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.ViewFunction;
 import io.rangeview.table.state.RangeState;
 import io.rangeview.table.transaction.PartitionToken;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -53,19 +53,26 @@ public final class ReadSet {
     /** A short command can name thousands of rows under a long partition key. */
     private static final int MAX_KEY_BYTES = 1 << 20;
 
-    /** The queue is replaced so that it stays young: G1 executes a memory fence after storing a reference into an old object. */
-    private static final int MAX_ENTRIES_PER_QUEUE = 256;
+    /** Bounds the memory of the commands that {@link #addUpcomingEntries} decodes. */
+    private static final int MAX_UPCOMING_BYTES = 128 << 10;
+
+    private static final int MAX_UPCOMING_ENTRY_COUNT = 128;
 
     private final KeyBatch keys = new KeyBatch();
     private final BitSet headerKeyIndexes = new BitSet();
     private final ByteWriter key = new ByteWriter();
 
-    /** The entries for which {@link #addEntry} has returned true, so that apply need not decode them again. */
-    private ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
+    /** The accepted entries, so that apply need not decode them again. It has not taken those from {@link #nextEntryIndex} on. */
+    private List<DecodedEntry> decodedEntries = new ArrayList<>(0);
 
-    private int decodedEntryCount;
+    private int nextEntryIndex;
+    private int decodedBytes;
 
-    private record DecodedEntry(byte[] payload, Command command) {}
+    /** Keeps the compiler from removing the loads of {@link #prefetchStates}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
+
+    private record DecodedEntry(byte[] payload, Command command, RangeState state) {}
 
     /** Returns the keys of the partition headers and rows that the added writes name. A key may occur more than once. */
     public KeyBatch getKeys() {
@@ -75,11 +82,10 @@ public final class ReadSet {
     public void clearKeys() {
         keys.clearKeys();
         headerKeyIndexes.clear();
-        if (decodedEntryCount >= MAX_ENTRIES_PER_QUEUE) {
-            decodedEntries = new ArrayDeque<>();
-            decodedEntryCount = 0;
-        } else if (!decodedEntries.isEmpty()) {
-            decodedEntries.clear();
+        if (!decodedEntries.isEmpty()) {
+            decodedEntries = new ArrayList<>();
+            nextEntryIndex = 0;
+            decodedBytes = 0;
         }
     }
 
@@ -94,15 +100,17 @@ public final class ReadSet {
         }
     }
 
-    /** Returns the command of {@code payload} if {@link #addEntry} has accepted it, and otherwise null. It drops the earlier commands. */
+    /** Returns the command of {@code payload} if this set has decoded it, and otherwise null. It then skips the earlier commands. */
     @SuppressWarnings("ReferenceEquality")
     @Nullable
     Command takeCommand(byte[] payload) {
-        DecodedEntry next = decodedEntries.pollFirst();
-        while (next != null && next.payload() != payload) {
-            next = decodedEntries.pollFirst();
+        for (int index = nextEntryIndex; index < decodedEntries.size(); index++) {
+            if (decodedEntries.get(index).payload() == payload) {
+                nextEntryIndex = index + 1;
+                return decodedEntries.get(index).command();
+            }
         }
-        return next == null ? null : next.command();
+        return null;
     }
 
     /** Returns copies of the keys. */
@@ -139,9 +147,44 @@ public final class ReadSet {
         if (table == null || !(command instanceof Command.Write write) || !readsOnlyKeys(write, table, state)) {
             return false;
         }
-        decodedEntryCount++;
-        decodedEntries.addLast(new DecodedEntry(entry.payload(), write));
+        decodedEntries.add(new DecodedEntry(entry.payload(), write, state));
         return true;
+    }
+
+    /**
+     * Decodes the small writes among the next {@code entries} of {@code state}, up to a limit, and adds their keys. No other thread may
+     * apply entries to {@code state} meanwhile.
+     */
+    public void addUpcomingEntries(List<Entry> entries, RangeState state) {
+        for (int index = 0;
+                index < entries.size()
+                        && decodedEntries.size() < MAX_UPCOMING_ENTRY_COUNT
+                        && decodedBytes < MAX_UPCOMING_BYTES;
+                index++) {
+            Entry entry = entries.get(index);
+            Command command = entry.type() == EntryType.COMMAND ? findSmallWrite(entry.payload()) : null;
+            if (command != null) {
+                addKeys(command, state.getSchema());
+                decodedEntries.add(new DecodedEntry(entry.payload(), command, state));
+                decodedBytes += entry.payload().length;
+            }
+        }
+    }
+
+    /** Brings what the decoded writes need of their ranges' states into the processor's cache, so that the misses of all ranges overlap. */
+    public void prefetchStates() {
+        long sum = 0;
+        for (int index = 0; index < decodedEntries.size(); index++) {
+            DecodedEntry entry = decodedEntries.get(index);
+            if (entry.command() instanceof Command.Write write) {
+                sum += entry.state()
+                        .prefetchWriteState(
+                                write.id(),
+                                StampOrigin.toWriterBits(
+                                        write.write().timestamp().writerId()));
+            }
+        }
+        prefetchedSum = sum;
     }
 
     private boolean readsOnlyKeys(Command.Write write, BaseTable table, RangeState state) {
@@ -282,6 +325,11 @@ public final class ReadSet {
     }
 
     private static boolean mayLoadLargeCell(PartitionWrite write, BaseTable table, RangeState state) {
+        long largeMask = state.getLargeColumns().getColumnMask();
+        if (largeMask == 0
+                || ((largeMask & table.getLoadedColumnMask()) == 0 && write.conditions() == null && !mayTie(write))) {
+            return false;
+        }
         List<Integer> largeColumnIds = state.getLargeColumns().getColumnIds(write.tableId());
         for (int index = 0; index < largeColumnIds.size(); index++) {
             if (mayLoadLargeCell(write, table, largeColumnIds.get(index))) {
@@ -314,6 +362,14 @@ public final class ReadSet {
             }
         }
         return false;
+    }
+
+    private static boolean mayTie(PartitionWrite write) {
+        boolean mayTie = write.timestamp().source() == WriteTimestamp.Source.EXPLICIT;
+        for (int index = 0; index < write.operations().size(); index++) {
+            mayTie |= write.operations().get(index) instanceof RowOperation.Timestamped;
+        }
+        return mayTie;
     }
 
     private static boolean readsColumn(Conditions conditions, int columnId) {

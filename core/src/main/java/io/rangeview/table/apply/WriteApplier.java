@@ -20,7 +20,6 @@ import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.edit.PendingDeleteMask;
 import io.rangeview.table.edit.RowBuffer;
-import io.rangeview.table.edit.StampOrigin;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
 import io.rangeview.table.migration.batchstate.BatchDecision;
@@ -75,9 +74,7 @@ final class WriteApplier {
     /** Returns the write's outcome if this entry finished it. */
     @Nullable
     WriteOutcome applyWrite(Command.Write command) {
-        state.prefetchWriteState(
-                command.id(),
-                StampOrigin.toWriterBits(command.write().timestamp().writerId()));
+
         return isRetry(command.id()) ? null : finishWrite(command, WriteStages.decideWrite(context, command));
     }
 

@@ -51,7 +51,7 @@ public record ColumnMask(long bits) {
         return (bits & getBit(columnId)) != 0;
     }
 
-    private static long getBit(int columnId) {
+    public static long getBit(int columnId) {
         return 1L << (columnId % Long.SIZE);
     }
 }

@@ -7,6 +7,7 @@ import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Table;
 import io.rangeview.table.aggregate.AggregateFunction;
+import io.rangeview.table.changelog.ColumnMask;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.ViewFunction;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class BaseTable {
     private final long planVersion;
     private final long nameHash;
     private final int streamId;
+    private final long loadedColumnMask;
 
     BaseTable(
             Table table, long planVersion, List<ViewFunction> views, List<AggregateFunction> aggregates, int streamId) {
@@ -35,6 +37,15 @@ public final class BaseTable {
         List<Column> columns = table.getColumns();
         columns.forEach(column -> columnsById[column.id()] = column);
         this.droppedColumnCount = table.countDroppedColumns();
+        this.loadedColumnMask = streamId != ChangeStreams.NO_STREAM || droppedColumnCount > 0
+                ? -1
+                : columns.stream()
+                        .filter(column -> column.type().isMultiCell()
+                                || views.stream()
+                                        .anyMatch(view ->
+                                                view.readsValue(column.id()) || view.copiesLargeCell(column.id())))
+                        .mapToLong(column -> ColumnMask.getBit(column.id()))
+                        .reduce(0, (left, right) -> left | right);
     }
 
     /** Returns a copy whose {@link #findColumn} also finds the dropped {@code columns}. */
@@ -82,6 +93,11 @@ public final class BaseTable {
     /** Returns whether a change of a row can change a view, an index, an aggregate or a stream. */
     public boolean hasDerivedRows() {
         return !views.isEmpty() || !getAggregates().isEmpty() || streamId != ChangeStreams.NO_STREAM;
+    }
+
+    /** Returns the {@link ColumnMask#getBit}s of all columns whose large cells a write may load without a condition or a tie. */
+    public long getLoadedColumnMask() {
+        return loadedColumnMask;
     }
 
     public long getPlanVersion() {

@@ -267,12 +267,14 @@ final class ApplyScheduler {
             return applyWork(works, permit, scratch);
         } finally {
             scratch.getOutputWrites().clearOperations();
+            scratch.getReadSet().clearKeys();
         }
     }
 
     /** Leaves the last works to a later task if entries are slow or rows large: a short entry can move a row of megabytes. */
     private TaskResult applyWork(List<Work> works, LargeEntryPermits.Permit permit, ApplyScratch scratch) {
         prefetchRows(works);
+        prepareEntries(works, scratch.getReadSet());
         WriteSet writes = scratch.getOutputWrites();
         List<AppliedWork> appliedWorks = new ArrayList<>(works.size());
         int appliedCount = 0;
@@ -323,6 +325,15 @@ final class ApplyScheduler {
 
     private boolean isAnswerDue(long lastAnswerNanos) {
         return store.hasSlowReads() || runtime.getNowNanos() - lastAnswerNanos >= MAX_ANSWER_DELAY_NANOS;
+    }
+
+    /** Decodes the first entries together, and overlaps the cache misses of their rows and ranges. */
+    private void prepareEntries(List<Work> works, ReadSet reads) {
+        for (Work work : works) {
+            work.replica().listUpcomingEntries(work.entries(), reads);
+        }
+        store.prefetchResidentRows(reads.getKeys());
+        reads.prefetchStates();
     }
 
     private void prefetchRows(List<Work> works) {

@@ -19,6 +19,7 @@ import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.AppliedBatch;
 import io.rangeview.table.apply.ApplyScratch;
 import io.rangeview.table.apply.BatchApplier;
+import io.rangeview.table.apply.ReadSet;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.RangeKeyspace;
@@ -653,6 +654,11 @@ public final class BaseReplica {
     /** See {@link ResidentRows#tryListKeys}. The replica must not be applying entries. */
     boolean tryListKeys(List<Entry> entries, ResidentRows rows) {
         return rows.tryListKeys(entries, state);
+    }
+
+    /** See {@link ReadSet#addUpcomingEntries}. Only the thread that will apply {@code entries} may call this. */
+    void listUpcomingEntries(List<Entry> entries, ReadSet reads) {
+        reads.addUpcomingEntries(entries, state);
     }
 
     /** Applies entries to the rows of {@code reader}, on any thread. At most one batch is between this call and {@link #publishBatch}. */

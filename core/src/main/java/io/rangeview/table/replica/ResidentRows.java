@@ -65,9 +65,10 @@ final class ResidentRows implements StoreReader {
         return true;
     }
 
-    /** Brings the records of all listed keys into the processor's cache together. */
+    /** Brings the records of all listed keys, and the states of their ranges, into the processor's cache together. */
     void prefetchRecords() {
         access.prefetchRows(readSet.getKeys());
+        readSet.prefetchStates();
     }
 
     /** Replaces the copies by those of one batch, which has listed the keys in {@code [startIndex, endIndex)}. Returns whether that suffices. */

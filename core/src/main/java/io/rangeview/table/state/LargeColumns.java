@@ -4,6 +4,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
 import io.rangeview.schema.Schema;
+import io.rangeview.table.changelog.ColumnMask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,13 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class LargeColumns implements Encodable {
     /** A published map is never changed. */
     private volatile Int2ObjectHashMap<List<Integer>> columnIdsByTableId = new Int2ObjectHashMap<>();
+
+    private volatile long columnMask;
+
+    /** Returns the {@link ColumnMask#getBit}s of the columns of all tables. */
+    public long getColumnMask() {
+        return columnMask;
+    }
 
     public List<Integer> getColumnIds(int tableId) {
         return columnIdsByTableId.getOrDefault(tableId, List.of());
@@ -61,6 +69,10 @@ public final class LargeColumns implements Encodable {
         Int2ObjectHashMap<List<Integer>> newColumns = new Int2ObjectHashMap<>();
         newColumns.putAll(columns);
         columnIdsByTableId = newColumns;
+        columnMask = columns.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(ColumnMask::getBit)
+                .reduce(0, (left, right) -> left | right);
     }
 
     /** The map's iterators are shared objects, so this uses none. */

@@ -72,7 +72,7 @@ public final class RangeState {
     private PendingWork pendingWork = new PendingWork();
     private SchemaCache schemaCache = new SchemaCache();
     private int epoch;
-    // The position is no object, because G1 executes a memory fence after storing a reference into an old one.
+    // The position changes with each entry, so it is no object.
     private long appliedIndex;
     private long appliedTerm;
     private Membership membership;
@@ -91,10 +91,6 @@ public final class RangeState {
 
     /** As {@link #mayHaveUnfinishedWork()}. */
     private boolean mayHaveUnfinishedWork = true;
-
-    /** Keeps the compiler from removing the loads of {@link #prefetchWriteState}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchedSum;
 
     private volatile RangeSchema schema = new RangeSchema(Schema.EMPTY);
 
@@ -513,15 +509,13 @@ public final class RangeState {
         }
     }
 
-    /**
-     * Loads the state that each write needs into the processor's cache. Its first use would wait for one cache line after the other,
-     * but these loads do not depend on each other, and so overlap.
-     */
-    public void prefetchWriteState(WriteId id, long writerBits) {
-        prefetchedSum = sessions.prefetchSession(id)
+    /** Loads the state that a write needs into the processor's cache, and returns a meaningless value. */
+    public long prefetchWriteState(WriteId id, long writerBits) {
+        return sessions.prefetchSession(id)
                 + recentWrites.prefetchWriter(writerBits)
                 + attemptMarks.prefetchWriter(writerBits)
                 + tableDigests.prefetchDigests()
+                + keyspace.range()
                 + (rowBounds.hasChange() ? 1 : 0);
     }
 
