@@ -284,10 +284,10 @@ final class UnreplaceableReplicaTest {
         store.write(writes);
         cluster.runFor(Duration.ofSeconds(60));
 
-        // Each entry that was logged before the first report fails once: two commits, and the step that runs them.
+        // Each entry that was logged before the first report fails once: the two commits.
         assertThat(machine.getStatus().counters().get("drifted_base_replicas"))
                 .as("reports of drift")
-                .isEqualTo(3);
+                .isEqualTo(2);
         writeRow(OTHER_TABLE, 0);
         assertThatThrownBy(() -> cluster.callNode(0, node -> node.getDatabase().writeBatch(parts)))
                 .hasMessageContaining("the batch log are damaged");
