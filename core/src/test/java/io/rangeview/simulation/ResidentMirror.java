@@ -37,6 +37,7 @@ final class ResidentMirror {
             long seed,
             boolean isSmall,
             boolean isReadByKey,
+boolean hasTablets,
             Executor loadExecutor,
             Executor checkpointExecutor) {
         this.isSmall = isSmall;
@@ -56,6 +57,9 @@ final class ResidentMirror {
                 true,
                 null);
         tier = new SimulatedTier(records, liveExecutor);
+if (hasTablets) {
+tier.enableTablets(seed);
+}
         store = new ResidentStore(
                 tier,
                 new ResidentOptions(

@@ -42,6 +42,7 @@ public final class SimulatedStore implements Stores {
     private TreeRecords measuredTrees = trees;
     private @Nullable ResidentMirror mirror;
     private boolean isMirrorEnabled;
+    private boolean hasTablets;
     private boolean isReadByKey = true;
     private Executor loadExecutor = Runnable::run;
     private Executor checkpointExecutor = Runnable::run;
@@ -141,6 +142,11 @@ public final class SimulatedStore implements Stores {
     /** Runs a small {@link ResidentMirror} from now on, also after crashes and without a resident access. */
     public void enableMirror() {
         isMirrorEnabled = true;
+    }
+
+    /** Makes the next {@link ResidentMirror} read its rows from real tablets. */
+    public void enableTablets() {
+        hasTablets = true;
     }
 
     /** Sets how the {@link ResidentMirror} caches rows, and what runs its loads and checkpoints. By default they run at once. */
@@ -384,6 +390,7 @@ public final class SimulatedStore implements Stores {
                     writtenBytes * 31 + readBytes,
                     isMirrorEnabled,
                     isReadByKey,
+hasTablets,
                     loadExecutor,
                     checkpointExecutor);
             if (!trees.equals(durableTrees)) {

@@ -1,5 +1,6 @@
 package io.rangeview.simulation;
 
+import io.rangeview.storage.tablet.SimulatedTablets;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
@@ -31,6 +32,7 @@ public final class SimulatedTier implements DiskTier {
     private final AtomicInteger openSnapshotCount = new AtomicInteger();
     private final AtomicLong readCount = new AtomicLong();
     private volatile Commit lastCommit;
+    private @Nullable SimulatedTablets tablets;
     private volatile Runnable checkpointListener = () -> {};
     private volatile Runnable readListener = () -> {};
 
@@ -47,6 +49,17 @@ public final class SimulatedTier implements DiskTier {
     /** Returns the tier that a restart after a crash now would find. */
     public SimulatedTier reopenTier() {
         return new SimulatedTier(getRecords(), readExecutor);
+    }
+
+    /** Makes real tablets serve the rows from now on. Only one thread may use the tier then. */
+    void enableTablets(long seed) {
+        var rows = new WriteSet();
+        var allKeys = new Scan(new byte[0], RangeBounds.getEndOfKeys(), false, true);
+        for (StoreIterator records = getRecords().openIterator(Family.ROWS, allKeys); records.next(); ) {
+            rows.put(Family.ROWS, records.getKey(), records.getValue());
+        }
+        tablets = new SimulatedTablets(seed);
+        tablets.commitRows(rows, true);
     }
 
     TreeRecords getRecords() {
@@ -80,6 +93,7 @@ public final class SimulatedTier implements DiskTier {
             lastCommit =
                     new Commit(lastCommit.records().applyWrites(writes), lastCommit.version() + 1, source.getEpoch());
         }
+        copyToTablets(writes, false);
         checkpointListener.run();
         if (source.getFlushNumber() % 2 == 0) {
             source.markReadable();
@@ -119,6 +133,7 @@ public final class SimulatedTier implements DiskTier {
     /** Changes the records without a checkpoint, as the installation of files does. */
     public synchronized void commitWrites(WriteSet writes) {
         lastCommit = new Commit(lastCommit.records().applyWrites(writes), lastCommit.version() + 1, lastCommit.epoch());
+        copyToTablets(writes, true);
     }
 
     @Override
@@ -148,8 +163,15 @@ public final class SimulatedTier implements DiskTier {
         return openSnapshotCount.get();
     }
 
+    private void copyToTablets(WriteSet writes, boolean isBulkWrite) {
+        if (tablets != null) {
+            tablets.commitRows(writes, isBulkWrite);
+        }
+    }
+
     private final class Snapshot implements TierSnapshot {
         private final Commit commit;
+        private final @Nullable TierSnapshot rows = tablets == null ? null : tablets.getSnapshot();
         private final ReferenceCounter references = new ReferenceCounter();
 
         Snapshot(Commit commit) {
@@ -160,14 +182,14 @@ public final class SimulatedTier implements DiskTier {
         @Override
         public byte @Nullable [] get(Family family, byte[] key) {
             startRead();
-            return commit.records().findValue(family, key);
+            return rows != null && family == Family.ROWS ? rows.get(family, key) : commit.records().findValue(family, key);
         }
 
         @Override
         public StoreIterator openIterator(
                 Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
             startRead();
-            return commit.records().openIterator(family, new Scan(start, end, isReversed, isBulkScan));
+            return rows != null && family == Family.ROWS ? rows.openIterator(family, start, end, isReversed, isBulkScan) : commit.records().openIterator(family, new Scan(start, end, isReversed, isBulkScan));
         }
 
         @Override
@@ -207,6 +229,9 @@ public final class SimulatedTier implements DiskTier {
         public void close() {
             if (references.releaseReference()) {
                 openSnapshotCount.decrementAndGet();
+if (rows != null) {
+rows.close();
+}
             }
         }
 

@@ -71,6 +71,12 @@ final class TabletFixture {
 
     /** Commits rows of 200 bytes as a run of their own, and runs no merge. */
     void writeInBulk(IntStream ids) {
+        WriteSet rows = new WriteSet();
+        ids.forEach(id -> rows.put(Family.ROWS, encodeKey(id), drawBytes(200)));
+        writeInBulk(rows);
+    }
+
+    void writeInBulk(WriteSet rows) {
         BulkWriteTarget target = new BulkWriteTarget() {
             @Override
             public int getBulkWriteBytes() {
@@ -88,13 +94,12 @@ final class TabletFixture {
             }
         };
         try (BulkWriter writer = tier.openBulkWriter(RangeBounds.ALL_TOKENS, target)) {
-            ids.forEach(id -> {
-                byte[] value = drawBytes(200);
-                writer.addRow(encodeKey(id), value);
-                model.getRecords(Family.ROWS).put(encodeKey(id), value);
-            });
+            for (int index = 0; index < rows.getOperationCount(); index++) {
+                writer.addRow(rows.copyKey(index), rows.shareValue(index));
+            }
             writer.commitWrites(new WriteSet());
         }
+        model.applyWrites(rows);
     }
 
     void runTasks(int maxCount) {
