@@ -37,7 +37,7 @@ final class ResidentMirror {
             long seed,
             boolean isSmall,
             boolean isReadByKey,
-boolean hasTablets,
+            boolean hasTablets,
             Executor loadExecutor,
             Executor checkpointExecutor) {
         this.isSmall = isSmall;
@@ -57,9 +57,9 @@ boolean hasTablets,
                 true,
                 null);
         tier = new SimulatedTier(records, liveExecutor);
-if (hasTablets) {
-tier.enableTablets(seed);
-}
+        if (hasTablets) {
+            tier.enableTablets(seed);
+        }
         store = new ResidentStore(
                 tier,
                 new ResidentOptions(

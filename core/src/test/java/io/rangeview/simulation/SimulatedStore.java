@@ -390,7 +390,7 @@ public final class SimulatedStore implements Stores {
                     writtenBytes * 31 + readBytes,
                     isMirrorEnabled,
                     isReadByKey,
-hasTablets,
+                    hasTablets,
                     loadExecutor,
                     checkpointExecutor);
             if (!trees.equals(durableTrees)) {

@@ -1,6 +1,5 @@
 package io.rangeview.simulation;
 
-import io.rangeview.storage.tablet.SimulatedTablets;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
@@ -17,6 +16,7 @@ import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.storage.tablet.SimulatedTablets;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -182,14 +182,18 @@ public final class SimulatedTier implements DiskTier {
         @Override
         public byte @Nullable [] get(Family family, byte[] key) {
             startRead();
-            return rows != null && family == Family.ROWS ? rows.get(family, key) : commit.records().findValue(family, key);
+            return rows != null && family == Family.ROWS
+                    ? rows.get(family, key)
+                    : commit.records().findValue(family, key);
         }
 
         @Override
         public StoreIterator openIterator(
                 Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
             startRead();
-            return rows != null && family == Family.ROWS ? rows.openIterator(family, start, end, isReversed, isBulkScan) : commit.records().openIterator(family, new Scan(start, end, isReversed, isBulkScan));
+            return rows != null && family == Family.ROWS
+                    ? rows.openIterator(family, start, end, isReversed, isBulkScan)
+                    : commit.records().openIterator(family, new Scan(start, end, isReversed, isBulkScan));
         }
 
         @Override
@@ -229,9 +233,9 @@ public final class SimulatedTier implements DiskTier {
         public void close() {
             if (references.releaseReference()) {
                 openSnapshotCount.decrementAndGet();
-if (rows != null) {
-rows.close();
-}
+                if (rows != null) {
+                    rows.close();
+                }
             }
         }
 

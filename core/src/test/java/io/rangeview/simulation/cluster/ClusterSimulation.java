@@ -100,10 +100,10 @@ final class ClusterSimulation {
             cluster.getMachines().stream().map(Machine::getDisk).forEach(disk -> {
                 disk.getBaseStore().enableMirror();
                 disk.getViewStore().enableMirror();
-if (Math.floorMod(seed, 4) < 2) {
-disk.getBaseStore().enableTablets();
-disk.getViewStore().enableTablets();
-}
+                if (Math.floorMod(seed, 4) < 2) {
+                    disk.getBaseStore().enableTablets();
+                    disk.getViewStore().enableTablets();
+                }
             });
         }
         // With odd seeds, coordinators forward view pages although they have a replica.

@@ -33,7 +33,11 @@ public final class SimulatedTablets {
         for (int index = 0; index < writes.getOperationCount(); index++) {
             if (writes.getFamily(index) == Family.ROWS) {
                 switch (writes.getKind(index)) {
-                    case PUT -> rows.put(Family.ROWS, writes.copyKey(index), writes.shareValue(index).clone());
+                    case PUT ->
+                        rows.put(
+                                Family.ROWS,
+                                writes.copyKey(index),
+                                writes.shareValue(index).clone());
                     case DELETE -> rows.delete(Family.ROWS, writes.copyKey(index));
                     case DELETE_RANGE -> rows.deleteRange(Family.ROWS, writes.copyKey(index), writes.shareValue(index));
                 }

@@ -8,6 +8,8 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Backlog;
+import io.rangeview.storage.BulkWriteTarget;
+import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.CheckpointSource;
 import io.rangeview.storage.DiskTier;
@@ -16,6 +18,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.RangeBounds;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.TierSnapshot;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.io.BlockReader;
 import io.rangeview.storage.io.DirectDirectory;
 import io.rangeview.storage.io.FileCalls;
@@ -38,6 +41,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
@@ -45,7 +49,7 @@ import org.agrona.collections.IntArrayList;
 /**
  * Loads one store in random order, overwrites as many rows again, and reads it past the page cache. It checks each row that it reads.
  * Arguments: an empty directory, {@code rocks} or {@code tablets}, {@code base} or {@code view}, {@code uniform} or {@code skewed}, the row count,
- * and the MiB of a checkpoint.
+ * and the MiB of a checkpoint. With a further number of seconds, it loads sorted rows in bulk, and overwrites for only that long.
  */
 public final class TierBenchmark {
     private static final int KEY_BYTES = 20;
@@ -100,7 +104,12 @@ public final class TierBenchmark {
                                 (_, _) -> {})
                         : isBase ? tiers.getBaseTier() : tiers.getViewTier()) {
             var benchmark = new TierBenchmark(tiers, tier, storeDirectory, Integer.parseInt(arguments[4]));
-            benchmark.measureWrites((int) (checkpointBytes / ROW_BYTES), arguments[3].equals("skewed"));
+            int checkpointRowCount = (int) (checkpointBytes / ROW_BYTES);
+            if (arguments.length > 6) {
+                benchmark.measureLargeStore(checkpointRowCount, Long.parseLong(arguments[6]));
+            } else {
+                benchmark.measureWrites(checkpointRowCount, arguments[3].equals("skewed"));
+            }
             benchmark.measureReads(isBase);
         }
     }
@@ -118,6 +127,47 @@ public final class TierBenchmark {
             measure("overwrite, a row", () -> writeRows(ids, checkpointRowCount));
         }
         System.out.printf("space over rows: %.2f%n", (double) tier.getDiskBytes() / rowCount / ROW_BYTES);
+    }
+
+    private void measureLargeStore(int checkpointRowCount, long seconds) {
+        int rowCount = versions.length;
+        measure("bulk load, a row", () -> loadSortedRows(checkpointRowCount));
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+        while (System.nanoTime() - deadlineNanos < 0) {
+            int[] ids = random.ints(rowCount / 20, 0, rowCount).toArray();
+            measure("5% overwritten", () -> writeRows(ids, checkpointRowCount));
+        }
+        System.out.printf("space over rows: %.2f%n", (double) tier.getDiskBytes() / rowCount / ROW_BYTES);
+    }
+
+    private long loadSortedRows(int commitRowCount) {
+        BulkWriteTarget target = new BulkWriteTarget() {
+            @Override
+            public int getBulkWriteBytes() {
+                return 0;
+            }
+
+            @Override
+            public void commitRows(KeyRange keys, Runnable commit) {
+                commit.run();
+            }
+
+            @Override
+            public void writePlanned(LongFunction<WriteSet> planner) {}
+        };
+        for (int start = 0; start < versions.length; start += commitRowCount) {
+            try (BulkWriter writer = tier.openBulkWriter(RangeBounds.ALL_TOKENS, target)) {
+                for (int id = start; id < Math.min(versions.length, start + commitRowCount); id++) {
+                    byte[] value = new byte[VALUE_BYTES];
+                    System.arraycopy(valuePool, id % (valuePool.length - VALUE_BYTES), value, 0, VALUE_BYTES);
+                    ByteBuffer.wrap(value).putInt(id).putInt(0);
+                    writer.addRow(encodeKey(id, new byte[KEY_BYTES]), value);
+                }
+                writer.commitWrites(new WriteSet());
+            }
+            waitForCompactions();
+        }
+        return versions.length;
     }
 
     private void measureReads(boolean isBase) {
