@@ -128,3 +128,10 @@ There was no violation, no node set its data aside or logged a warning, and `rep
 
 **Question.** The log is now written with direct I/O, and [the resident store](resident-store.md) decides how far it is trimmed. Does an acknowledged write still survive power losses, on either disk tier?
 A killed process cannot show that. Six machines of two cores and a client are the smallest cluster with two nodes in each rack.
+
+Build 9e9f37ee ran on nodes of `1g`, three with RocksDB and three with tablets. One client offered 2,500 `projected` writes/s on 60,000 rows, with `SERIAL` reads. In nine minutes, all six machines lost their power 15 times,
+and a single one three times. The losses were 18 to 49 s apart, so several hit a recovery.
+
+**No acknowledged write was lost.** 1,053,462 were acknowledged, 138,552 reads were checked, and the final check was exact. The cluster needed no command but the nodes' start, and a dry-run repair found no drift.
+
+This is not yet the test that tablets need. It has only 47 losses of machines with tablets, their rows fitted the memory, and no run had a sync removed. These machines also keep direct writes through a power loss, so they cannot tear the log's last block.

@@ -30,7 +30,7 @@ PHASE_KINDS = (
     PhaseKind("Load", "load starts", "load ends", "applied_entries_total", "stored_bytes"),
     PhaseKind("Loss and restore", "unhealthy", "healthy", "restored_bytes_total", "restored_bytes_total"),
     PhaseKind("Build", "build starts", "build ends", "copied_view_rows_total", "copied_view_bytes_total"),
-    PhaseKind("Repair", "repair starts", "repair ends", "scanned_base_rows_total", "scanned_bytes"),
+    PhaseKind("Repair", "repair starts", "repair ends", "maintenance_charged_bytes_total", "scanned_bytes"),
     PhaseKind("Stop and return", "stop", "healthy", "", ""),
 )
 
@@ -132,7 +132,7 @@ def find_finish_times(series: Series, field: str, start_seconds: float, end_seco
     for offset in range(math.ceil(end_seconds - start_seconds) + 3):
         for machine, values in compute_increases(progress, start_seconds, start_seconds + offset).items():
             if values[field] >= FINISHED_SHARE * totals[machine][field] > 0:
-                finish_times.setdefault(machine, offset)
+                finish_times.setdefault(machine, min(offset, round(end_seconds - start_seconds)))
     return sorted((offset, machine) for machine, offset in finish_times.items())
 
 
