@@ -1,5 +1,6 @@
 package io.rangeview.coordinator.admission;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,7 +11,10 @@ import io.rangeview.flow.LoopDelayMeter;
  * saturated event loops. Not thread-safe. See journal/design/dispatch-window.md.
  *
  * <p>A heartbeat follows the entries before it, and a proof their view rows, so neither can overtake a dispatched write. The excess
- * writes must therefore wait in the coordinator. There is no limit otherwise, because slow disks and links need many writes in flight.
+ * writes must therefore wait in the coordinator. Slow disks and links need many writes in flight, so their bytes have no limit otherwise.
+ *
+ * <p>Their number has one, which applies unless the CPUs are known to have idle time. At the start of an overload, the coordinator admits a second of
+ * writes before it can tell that from a stall. In the replicas' queues, those would time out, be repeated, and make the views lag.
  */
 public final class DispatchWindow {
     /** From this loop delay on, the window has a limit, which grows only slowly. */
@@ -32,7 +36,7 @@ public final class DispatchWindow {
     private static final long NO_LIMIT = Long.MAX_VALUE;
 
     private long limitBytes = NO_LIMIT;
-    private long usedBytes;
+    private long usedBytes; private int writeCount; private int maxWriteCount = Integer.MAX_VALUE; private boolean isCountLimitLifted;
     private long delayNanos;
     private boolean hasSerialReads;
     private long lastSaturationNanos;
@@ -46,7 +50,7 @@ public final class DispatchWindow {
             if (limitBytes == NO_LIMIT || isDelayExcessive()) {
                 limitBytes = Math.clamp(usedBytes, MIN_LIMIT_BYTES, limitBytes);
             }
-        } else if (nowNanos - lastSaturationNanos >= HOLD_NANOS && hasRoom()) {
+        } else if (nowNanos - lastSaturationNanos >= HOLD_NANOS && usedBytes < limitBytes) {
             limitBytes = NO_LIMIT;
         }
     }
@@ -67,15 +71,17 @@ public final class DispatchWindow {
 
     /** Returns whether any byte is free, so that a write larger than the limit can start too. */
     public boolean hasRoom() {
-        return usedBytes < limitBytes;
-    }
+        return usedBytes < limitBytes && (writeCount < maxWriteCount || isCountLimitLifted); }
+
+/** Sets the limit of the number of writes, and lifts it while writes reach it although the CPUs are not saturated. Call it about ten times a second. */
+public void limitWriteCount(int newMaxWriteCount, BooleanSupplier saturationTest) { maxWriteCount = newMaxWriteCount; isCountLimitLifted = writeCount >= maxWriteCount && !saturationTest.getAsBoolean(); }
 
     public void addWrite(int weightBytes) {
-        usedBytes += weightBytes;
+        usedBytes += weightBytes; writeCount++;
     }
 
     public void removeWrite(int weightBytes) {
-        usedBytes -= weightBytes;
+        usedBytes -= weightBytes; writeCount--;
     }
 
     /** Halves the limit in one round trip, or raises it. Call it before {@link #removeWrite}, unless the write was refused. */
