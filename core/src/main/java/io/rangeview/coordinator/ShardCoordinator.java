@@ -178,7 +178,8 @@ public final class ShardCoordinator {
 
     /** Call this after each load report. See {@link ConcurrencyLimiter#checkOverload}. */
     public boolean checkWriteOverload(BooleanSupplier saturationTest) {
-        dispatchWindow.limitWriteCount(writeLimiter.computeDispatchLimit(), saturationTest); isOverloaded = writeLimiter.checkOverload(runtime.getNowNanos(), saturationTest);
+        dispatchWindow.limitWriteCount(writeLimiter.computeDispatchLimit(), saturationTest);
+        isOverloaded = writeLimiter.checkOverload(runtime.getNowNanos(), saturationTest);
         return isOverloaded;
     }
 

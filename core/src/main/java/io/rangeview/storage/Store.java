@@ -38,6 +38,11 @@ public interface Store extends StoreReader {
         return openSnapshot();
     }
 
+    /** As {@link #openCachingSnapshot}, but scans add nothing to the cache. */
+    default StoreSnapshot openNonFillingSnapshot() {
+        return openCachingSnapshot();
+    }
+
     /** Returns a new access for one thread, or null if every read and write of this store may block. Never blocks. */
     default @Nullable ResidentAccess openResidentAccess() {
         return null;

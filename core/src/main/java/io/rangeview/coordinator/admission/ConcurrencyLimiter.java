@@ -143,9 +143,12 @@ public final class ConcurrencyLimiter {
         return limit;
     }
 
-    /** Returns how many requests keep the replicas busy without a wait near the attempt timeout. */ public int computeDispatchLimit() { return Math.max(burstLimit / 2, countPeakSuccesses(2 * OVERLOAD_LATENCY_NANOS)); }
+    /** Returns how many requests keep the replicas busy without a wait near the attempt timeout. */
+    public int computeDispatchLimit() {
+        return Math.max(burstLimit / 2, countPeakSuccesses(2 * OVERLOAD_LATENCY_NANOS));
+    }
 
-private void shortenQueueInOverload(long nowNanos) {
+    private void shortenQueueInOverload(long nowNanos) {
         if (isQueueShortened && nowNanos - shorteningNanos >= SHORT_QUEUE_PERIOD_NANOS) {
             isQueueShortened = false;
             limit = Math.max(limit, countPeakSuccesses(targetLatencyNanos));

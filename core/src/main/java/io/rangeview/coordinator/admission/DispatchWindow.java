@@ -1,10 +1,10 @@
 package io.rangeview.coordinator.admission;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rangeview.flow.LoopDelayMeter;
+import java.util.function.BooleanSupplier;
 
 /**
  * Limits the bytes of one shard's admitted writes that are on their way through the replicas, while the {@link LoopDelayMeter} shows
@@ -36,7 +36,10 @@ public final class DispatchWindow {
     private static final long NO_LIMIT = Long.MAX_VALUE;
 
     private long limitBytes = NO_LIMIT;
-    private long usedBytes; private int writeCount; private int maxWriteCount = Integer.MAX_VALUE; private boolean isCountLimitLifted;
+    private long usedBytes;
+    private int writeCount;
+    private int maxWriteCount = Integer.MAX_VALUE;
+    private boolean isCountLimitLifted;
     private long delayNanos;
     private boolean hasSerialReads;
     private long lastSaturationNanos;
@@ -71,17 +74,23 @@ public final class DispatchWindow {
 
     /** Returns whether any byte is free, so that a write larger than the limit can start too. */
     public boolean hasRoom() {
-        return usedBytes < limitBytes && (writeCount < maxWriteCount || isCountLimitLifted); }
+        return usedBytes < limitBytes && (writeCount < maxWriteCount || isCountLimitLifted);
+    }
 
-/** Sets the limit of the number of writes, and lifts it while writes reach it although the CPUs are not saturated. Call it about ten times a second. */
-public void limitWriteCount(int newMaxWriteCount, BooleanSupplier saturationTest) { maxWriteCount = newMaxWriteCount; isCountLimitLifted = writeCount >= maxWriteCount && !saturationTest.getAsBoolean(); }
+    /** Sets the limit of the number of writes, and lifts it while writes reach it although the CPUs are not saturated. Call it about ten times a second. */
+    public void limitWriteCount(int newMaxWriteCount, BooleanSupplier saturationTest) {
+        maxWriteCount = newMaxWriteCount;
+        isCountLimitLifted = writeCount >= maxWriteCount && !saturationTest.getAsBoolean();
+    }
 
     public void addWrite(int weightBytes) {
-        usedBytes += weightBytes; writeCount++;
+        usedBytes += weightBytes;
+        writeCount++;
     }
 
     public void removeWrite(int weightBytes) {
-        usedBytes -= weightBytes; writeCount--;
+        usedBytes -= weightBytes;
+        writeCount--;
     }
 
     /** Halves the limit in one round trip, or raises it. Call it before {@link #removeWrite}, unless the write was refused. */

@@ -58,6 +58,7 @@ final class PinnedSnapshot implements ResidentSnapshot {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private SnapshotLayers layers;
     private Runnable budgetRelease = () -> {};
+    private MergingIterator.Mode scanMode = MergingIterator.Mode.READ_AND_OFFER;
 
     PinnedSnapshot(Epochs epochs, Pin pin, SnapshotLayers layers, Retention retention) {
         this.epochs = epochs;
@@ -77,7 +78,12 @@ final class PinnedSnapshot implements ResidentSnapshot {
             return new SingleKeyIterator(start, get(family, start));
         }
         Scan scan = new Scan(start, end, isReversed, isBulkScan);
-        return getLayers().openIterator(family, scan, MergingIterator.Mode.READ_AND_OFFER);
+        return getLayers().openIterator(family, scan, scanMode);
+    }
+
+    /** Makes scans add nothing to the cache. Call it before the first. */
+    void disableFilling() {
+        scanMode = MergingIterator.Mode.READ;
     }
 
     @Override

@@ -133,6 +133,13 @@ public final class ResidentStore implements Stores, AutoCloseable {
     }
 
     @Override
+    public StoreSnapshot openNonFillingSnapshot() {
+        PinnedSnapshot snapshot = openSnapshot(RangeBounds.ALL_TOKENS, true);
+        snapshot.disableFilling();
+        return snapshot;
+    }
+
+    @Override
     public ResidentAccess openResidentAccess() {
         return new ThreadAccess();
     }

@@ -14,15 +14,15 @@ final class ReadMeter {
     static final int MAX_LOOP_RECORDS = 1024;
 
     private static final long RECORD_COST = 500;
-    /** A record that the store reads from its files. */
-    private static final long UNCACHED_RECORD_COST = 1500;
+    /** The further cost of a record that the store reads from its files. */
+    private static final long DISK_RECORD_COST = 1000;
 
     private static final long LOAD_COST = 10_000;
     private static final long RESULT_BYTES_PER_COST = 2;
 
     private final Listener listener;
     private final int recordBudget;
-    private long recordCost = RECORD_COST;
+    private long diskRecordCount;
     private int recordCount;
     private int loadCount;
     private long resultBytes;
@@ -49,8 +49,8 @@ final class ReadMeter {
         this.listener = listener;
     }
 
-    void markUncached() {
-        recordCost = UNCACHED_RECORD_COST;
+    void countDiskRecords(long count) {
+        diskRecordCount += count;
     }
 
     void countRecord() {
@@ -77,6 +77,10 @@ final class ReadMeter {
     }
 
     long computeCost() {
-        return READ_COST + recordCount * recordCost + loadCount * LOAD_COST + resultBytes / RESULT_BYTES_PER_COST;
+        return READ_COST
+                + recordCount * RECORD_COST
+                + diskRecordCount * DISK_RECORD_COST
+                + loadCount * LOAD_COST
+                + resultBytes / RESULT_BYTES_PER_COST;
     }
 }

@@ -188,11 +188,6 @@ public final class ReadThrottle {
             aggregateView = view;
         }
 
-        /** Notes that the task's snapshot bypasses the store's cache. */
-        public void markUncached() {
-            meter.markUncached();
-        }
-
         /** Counts {@code result} until the task's callback runs, and returns it. */
         public ReadResult countResult(ReadResult result) {
             resultBytes = result.rows().length;

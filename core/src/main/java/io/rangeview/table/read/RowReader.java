@@ -66,69 +66,94 @@ public final class RowReader {
             ReadMeter meter) {
         output.truncate(0);
         KeyRange keys = request.keys();
-        RowProjector projector = new RowProjector(snapshot, request, meter);
-        int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
-        int rowCount = 0;
-        int examinedCount = 0;
         try (StoreIterator iterator = request.subranges().isEmpty() || request.isReversed()
                 ? snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)
                 : new SubrangeIterator(snapshot, request)) {
-            while (iterator.next()) {
-                meter.countRecord();
-                int rowOffset = output.getLength();
-                if (boundary != null) {
-                    boundary.addRecord(iterator.getKey(), rowCount, rowOffset);
+            ReadResult result = collectRows(
+                    iterator,
+                    new RowProjector(snapshot, request, meter),
+                    request,
+                    warnings,
+                    output,
+                    returnsRecords,
+                    boundary,
+                    meter);
+            meter.countDiskRecords(iterator.getDiskRecordCount());
+            if (result != null) {
+                return result;
+            }
+        }
+        return scanRows(snapshot, request, warnings, output, true, null, meter);
+    }
+
+    /** Returns null at a base reference, unless it {@code returnsRecords}. */
+    private static @Nullable ReadResult collectRows(
+            StoreIterator iterator,
+            RowProjector projector,
+            ReadRequest request,
+            List<String> warnings,
+            ByteWriter output,
+            boolean returnsRecords,
+            @Nullable PartitionBoundary boundary,
+            ReadMeter meter) {
+        KeyRange keys = request.keys();
+        int maxResultBytes = MAX_RESULT_BYTES / request.bucketCount();
+        int rowCount = 0;
+        int examinedCount = 0;
+        while (iterator.next()) {
+            meter.countRecord();
+            int rowOffset = output.getLength();
+            if (boundary != null) {
+                boundary.addRecord(iterator.getKey(), rowCount, rowOffset);
+            }
+            boolean isLive;
+            try {
+                isLive = projector.appendRow(iterator, output);
+            } catch (OmittedRowException omission) {
+                // The statement may end among the earlier rows of this result or of other buckets.
+                KeyRange remainingKeys = request.getKeysFrom(iterator.getKey());
+                if (rowCount == 0 && (request.bucketCount() == 1 || remainingKeys.equals(keys))) {
+                    throw omission;
                 }
-                boolean isLive;
-                try {
-                    isLive = projector.appendRow(iterator, output);
-                } catch (OmittedRowException omission) {
-                    // The statement may end among the earlier rows of this result or of other buckets.
+                return new ReadResult(
+                        rowCount, output.toByteArray(), remainingKeys, warnings, returnsRecords, List.of());
+            }
+            if (isLive) {
+                if (returnsRecords) {
+                    output.truncate(rowOffset);
+                    ReferencingRow.appendRecord(
+                            iterator.getKey(),
+                            iterator.getValue(),
+                            KeyVersions.computeReadSeconds(iterator.getValue(), request),
+                            output);
+                } else if (projector.getReferencedBytes() != 0) {
+                    return null;
+                } else if (request.bucketCount() > 1) {
+                    byte[] key = iterator.getKey();
+                    output.writeInt(key.length).writeRaw(key);
+                }
+                if (projector.exceedsMaxResultBytes(output)) {
+                    output.truncate(rowOffset);
                     KeyRange remainingKeys = request.getKeysFrom(iterator.getKey());
-                    if (rowCount == 0 && (request.bucketCount() == 1 || remainingKeys.equals(keys))) {
-                        throw omission;
-                    }
                     return new ReadResult(
                             rowCount, output.toByteArray(), remainingKeys, warnings, returnsRecords, List.of());
                 }
-                if (isLive) {
-                    if (returnsRecords) {
-                        output.truncate(rowOffset);
-                        ReferencingRow.appendRecord(
-                                iterator.getKey(),
-                                iterator.getValue(),
-                                KeyVersions.computeReadSeconds(iterator.getValue(), request),
-                                output);
-                    } else if (projector.getReferencedBytes() != 0) {
-                        return scanRows(snapshot, request, warnings, output, true, null, meter);
-                    } else if (request.bucketCount() > 1) {
-                        byte[] key = iterator.getKey();
-                        output.writeInt(key.length).writeRaw(key);
-                    }
-                    if (projector.exceedsMaxResultBytes(output)) {
-                        output.truncate(rowOffset);
-                        KeyRange remainingKeys = request.getKeysFrom(iterator.getKey());
-                        return new ReadResult(
-                                rowCount, output.toByteArray(), remainingKeys, warnings, returnsRecords, List.of());
-                    }
-                    rowCount++;
-                }
-                examinedCount++;
-                if (rowCount == request.rowLimit()
-                        || output.getLength() + projector.getReferencedBytes() >= maxResultBytes
-                        || examinedCount == MAX_EXAMINED_RECORDS) {
-                    byte[] lastKey = iterator.getKey();
-                    KeyRange remainingKeys = request.isReversed()
-                            ? keys.withEnd(lastKey)
-                            : keys.withStart(KeyRange.getSuccessor(lastKey));
-                    return new ReadResult(
-                            rowCount,
-                            output.getLength() > MAX_RESULT_BYTES ? output.finishArray() : output.toByteArray(),
-                            remainingKeys.isEmpty() ? null : remainingKeys,
-                            warnings,
-                            returnsRecords,
-                            List.of());
-                }
+                rowCount++;
+            }
+            examinedCount++;
+            if (rowCount == request.rowLimit()
+                    || output.getLength() + projector.getReferencedBytes() >= maxResultBytes
+                    || examinedCount == MAX_EXAMINED_RECORDS) {
+                byte[] lastKey = iterator.getKey();
+                KeyRange remainingKeys =
+                        request.isReversed() ? keys.withEnd(lastKey) : keys.withStart(KeyRange.getSuccessor(lastKey));
+                return new ReadResult(
+                        rowCount,
+                        output.getLength() > MAX_RESULT_BYTES ? output.finishArray() : output.toByteArray(),
+                        remainingKeys.isEmpty() ? null : remainingKeys,
+                        warnings,
+                        returnsRecords,
+                        List.of());
             }
         }
         return new ReadResult(rowCount, output.toByteArray(), null, warnings, returnsRecords, List.of());

@@ -98,13 +98,15 @@ final class ViewSnapshotReader {
     /** The read checks {@code requirement} again as it opens the snapshot. */
     void readNewSnapshot(ProofRequirement requirement, long deadlineNanos, Consumer<Outcome> callback) {
         boolean startsCut = requirement.request().retention() == SnapshotRetention.CUT_START;
-        boolean usesCache = shouldUseCache(requirement);
+        boolean fillsCache = shouldFillCache(requirement);
         submitRead(
                 requirement.request(),
                 requirement.viewRange(),
                 deadlineNanos,
-                usesCache && !startsCut,
-                read -> startsCut ? openCut(requirement, usesCache) : openAndReadSnapshot(requirement, usesCache, read),
+                fillsCache && !startsCut,
+                read -> startsCut
+                        ? openCut(requirement, fillsCache)
+                        : openAndReadSnapshot(requirement, fillsCache, read),
                 callback);
     }
 
@@ -195,7 +197,7 @@ final class ViewSnapshotReader {
     }
 
     /** Opens snapshots until the gate has not closed between its check and the opening. */
-    private WorkerResult openAndReadSnapshot(ProofRequirement requirement, boolean usesCache, ReadThrottle.Read read) {
+    private WorkerResult openAndReadSnapshot(ProofRequirement requirement, boolean fillsCache, ReadThrottle.Read read) {
         int viewId = requirement.request().tableId();
         while (true) {
             long closeCount = gate.getCloseCount();
@@ -205,11 +207,9 @@ final class ViewSnapshotReader {
             }
             long provenSeconds = requirement.computeProvenSeconds(status);
             ViewGenerations generations = gate.getGenerations(viewId);
-            if (!usesCache) {
-                read.markUncached();
-            }
+
             ResidentSnapshot loopSnapshot = read.openSnapshotIfOnLoop();
-            StoreSnapshot snapshot = loopSnapshot != null ? loopSnapshot : openSnapshot(usesCache);
+            StoreSnapshot snapshot = loopSnapshot != null ? loopSnapshot : openSnapshot(fillsCache);
             StoreReader rows = loopSnapshot != null ? read.preventBlocking(loopSnapshot) : snapshot;
             ViewSnapshot retainedSnapshot = null;
             try {
@@ -237,7 +237,7 @@ final class ViewSnapshotReader {
     }
 
     /** As {@link #openAndReadSnapshot}, for all view ranges of a cut that pass the gate and have the cursors of the requirement's. */
-    private WorkerResult openCut(ProofRequirement requirement, boolean usesCache) {
+    private WorkerResult openCut(ProofRequirement requirement, boolean fillsCache) {
         int viewId = requirement.request().tableId();
         RangeLayout layout = metadataService.getMetadata().getLayout();
         CutKeys keys = new CutKeys(requirement.request().subranges());
@@ -263,7 +263,7 @@ final class ViewSnapshotReader {
             ViewSnapshot retainedSnapshot = null;
             try {
                 recorders.addRecorder(recorder);
-                snapshot = openSnapshot(usesCache);
+                snapshot = openSnapshot(fillsCache);
                 if (gate.getCloseCount() == closeCount) {
                     CutPosition position =
                             control.loadCutPosition(snapshot, viewId, requirement.viewRange(), openRanges);
@@ -322,12 +322,12 @@ final class ViewSnapshotReader {
                 List.of());
     }
 
-    private StoreSnapshot openSnapshot(boolean usesCache) {
-        return usesCache ? store.openCachingSnapshot() : store.openSnapshot();
+    private StoreSnapshot openSnapshot(boolean fillsCache) {
+        return fillsCache ? store.openCachingSnapshot() : store.openNonFillingSnapshot();
     }
 
     /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. */
-    private boolean shouldUseCache(ProofRequirement requirement) {
+    private boolean shouldFillCache(ProofRequirement requirement) {
         return !store.exceedsScanCache()
                 || CacheAffinity.findCachingReplica(
                                 metadataService.getMetadata(),

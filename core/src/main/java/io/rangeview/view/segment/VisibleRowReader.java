@@ -65,6 +65,11 @@ record VisibleRowReader(StoreReader snapshot, ViewGenerations generations, Range
         }
 
         @Override
+        public long getDiskRecordCount() {
+            return rows.getDiskRecordCount();
+        }
+
+        @Override
         public byte[] getKey() {
             return key;
         }

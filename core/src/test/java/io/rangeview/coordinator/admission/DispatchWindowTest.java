@@ -16,17 +16,20 @@ final class DispatchWindowTest {
     private final DispatchWindow window = new DispatchWindow();
     private int writeCount;
 
-    @Test void limitsTheNumberOfWritesUntilTheCpusAreSeenToHaveIdleTime() {
-window.limitWriteCount(50, () -> false);
-assertThat(addWrites(MAX_WRITE_COUNT)).isEqualTo(50);
+    @Test
+    void limitsTheNumberOfWritesUntilTheCpusAreSeenToHaveIdleTime() {
+        window.limitWriteCount(50, () -> false);
+        assertThat(addWrites(MAX_WRITE_COUNT)).isEqualTo(50);
 
-window.limitWriteCount(50, () -> true);
-assertThat(window.hasRoom()).isFalse();
+        window.limitWriteCount(50, () -> true);
+        assertThat(window.hasRoom()).isFalse();
 
-window.limitWriteCount(50, () -> false);
-assertThat(window.hasRoom()).isTrue(); }
+        window.limitWriteCount(50, () -> false);
+        assertThat(window.hasRoom()).isTrue();
+    }
 
-@Test void timeoutsWithoutSaturatedLoopsSetNoLimit() {
+    @Test
+    void timeoutsWithoutSaturatedLoopsSetNoLimit() {
         addWrites(100);
         window.recordLoopDelay(SATURATED_DELAY_NANOS, 0);
         finishWrites(true);

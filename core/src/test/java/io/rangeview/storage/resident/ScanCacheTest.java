@@ -56,6 +56,15 @@ class ScanCacheTest {
     }
 
     @Test
+    void nonFillingSnapshotReadsTheCacheAndAddsNothing() {
+        writeAndFlush(0, 200, new byte[VALUE_BYTES]);
+
+        assertThat(countDiskRecordsWithoutFilling()).isEqualTo(200);
+        assertThat(isScanCached(0, 1000, false)).isFalse();
+        assertThat(countDiskRecordsWithoutFilling()).isZero();
+    }
+
+    @Test
     void longScanCachesOnlyItsStart() {
         writeAndFlush(0, 3000, new byte[VALUE_BYTES]);
         isScanCached(0, 3000, false);
@@ -175,6 +184,16 @@ class ScanCacheTest {
             }
         }
         return tier.getReadCount() == readCount;
+    }
+
+    private long countDiskRecordsWithoutFilling() {
+        try (StoreSnapshot snapshot = store.openNonFillingSnapshot();
+                StoreIterator rows = snapshot.openIterator(Family.ROWS, encodeKey(0), encodeKey(1000), false, false)) {
+            while (rows.next()) {
+                assertThat(rows.getValueLength()).isPositive();
+            }
+            return rows.getDiskRecordCount();
+        }
     }
 
     private static byte[] encodeKey(int id) {
