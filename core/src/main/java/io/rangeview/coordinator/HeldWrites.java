@@ -171,7 +171,9 @@ final class HeldWrites {
 
     private boolean hasWaitedTooLong(Call write) {
         long timeoutNanos = write.getDeadlineNanos() - write.getAdmission().startNanos();
-        long expectedNanos = Math.min(LOOP_DELAYS_PER_WRITE * window.getLoopDelayNanos(), timeoutNanos / 2);
+        long expectedNanos = window.isNearCountLimit()
+                ? timeoutNanos / 2
+                : Math.min(LOOP_DELAYS_PER_WRITE * window.getLoopDelayNanos(), timeoutNanos / 2);
         return !write.isOutcomeUnknown()
                 && write.getOperation().isRefusable()
                 && write.isExpired(environment.runtime().getNowNanos() + expectedNanos);

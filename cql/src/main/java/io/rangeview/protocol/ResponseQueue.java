@@ -8,6 +8,7 @@ import io.netty.channel.SingleThreadEventLoop;
 import io.rangeview.protocol.codec.SegmentWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class ResponseQueue {
     private static final int MAX_SLICE_BYTES = 128 * 1024;
     private static final int MAX_BACKLOG_BYTES_WHILE_READING = 1 << 20;
 
+    /** After a flush with several refusals for load, the next one waits this long. The socket writes would otherwise cost more than the refusals. */
+    private static final long FLUSH_DELAY_IN_OVERLOAD_MILLIS = 5;
+
     private final Channel channel;
     private final InFlightUsage usage;
     private final Runnable sendListener;
@@ -36,6 +40,8 @@ final class ResponseQueue {
     private int handshakeBytes;
 
     private boolean isFlushQueued;
+    private int unflushedRefusalCount;
+    private boolean delaysNextFlush;
     private boolean isCloseRequested;
     private boolean isReadingSuspended;
     private long submittedSliceCount;
@@ -117,6 +123,11 @@ final class ResponseQueue {
         }
     }
 
+    /** Counts a response that refuses a request for load. */
+    void countRefusal() {
+        unflushedRefusalCount++;
+    }
+
     /** Closes the channel once the socket has accepted everything. */
     void requestClose() {
         isCloseRequested = true;
@@ -138,7 +149,9 @@ final class ResponseQueue {
     private void requestFlush() {
         if (!isFlushQueued) {
             isFlushQueued = true;
-            if (channel.eventLoop() instanceof SingleThreadEventLoop loop) {
+            if (delaysNextFlush) {
+                var _ = channel.eventLoop().schedule(flushTask, FLUSH_DELAY_IN_OVERLOAD_MILLIS, TimeUnit.MILLISECONDS);
+            } else if (channel.eventLoop() instanceof SingleThreadEventLoop loop) {
                 loop.executeAfterEventLoopIteration(flushTask);
             } else {
                 channel.eventLoop().execute(flushTask);
@@ -151,6 +164,8 @@ final class ResponseQueue {
             return;
         }
         isFlushQueued = false;
+        delaysNextFlush = unflushedRefusalCount > 1;
+        unflushedRefusalCount = 0;
         sealOpenBuffer();
         while (!backlog.isEmpty() && channel.isWritable()) {
             submitNextSlice();

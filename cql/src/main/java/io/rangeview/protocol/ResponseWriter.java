@@ -44,6 +44,7 @@ final class ResponseWriter {
             errors.countError(error.code);
             if (error.code == ErrorCode.OVERLOADED) {
                 memory.handleOverload();
+                queue.countRefusal();
                 if (traceId == null) {
                     format.getEncoder().writeOverloaded(streamId, error.message, queue);
                     return;

@@ -37,6 +37,7 @@ import io.rangeview.query.write.BatchPlan;
 import io.rangeview.query.write.ChunkStaging;
 import io.rangeview.query.write.OmittedFieldCheck;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.StacklessCompletionException;
 import io.rangeview.runtime.Clock;
 import io.rangeview.runtime.netty.SystemClock;
 import io.rangeview.schema.Table;
@@ -352,7 +353,8 @@ public final class QueryProcessor {
                     ? refreshCount == 0
                     : Failures.isStaleSchema(failure) && refreshCount < MAX_REFRESH_COUNT;
             if (!needsRefresh) {
-                return CompletableFuture.failedFuture(translateFailure(failure, isRead));
+                return CompletableFuture.failedFuture(
+                        StacklessCompletionException.wrapFailure(translateFailure(failure, isRead)));
             }
             return database.refreshMetadata()
                     .exceptionallyCompose(_ -> CompletableFuture.failedFuture(describeFailedRefresh(failure)))

@@ -83,6 +83,11 @@ public final class DispatchWindow {
         isCountLimitLifted = writeCount >= maxWriteCount && !saturationTest.getAsBoolean();
     }
 
+    /** Returns whether so many writes are in flight that a further one will wait long in the replicas. */
+    public boolean isNearCountLimit() {
+        return !isCountLimitLifted && writeCount > maxWriteCount / 2;
+    }
+
     public void addWrite(int weightBytes) {
         usedBytes += weightBytes;
         writeCount++;

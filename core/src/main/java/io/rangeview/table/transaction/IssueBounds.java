@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangeview.cluster.time.ArrivalSurvey;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RequestException;
+import io.rangeview.request.StacklessCompletionException;
 import io.rangeview.request.WriteTimestamp;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,7 +27,7 @@ public record IssueBounds(ArrivalSurvey survey) {
                         ? findEarliestMicros(timestamp)
                                 .thenCompose(micros -> sender.apply(write.withTimestamp(timestamp.withAttempt(
                                         requireNonNull(timestamp.attempt()).withEarliestMicros(micros)))))
-                        : CompletableFuture.failedFuture(failure));
+                        : CompletableFuture.failedFuture(StacklessCompletionException.wrapFailure(failure)));
     }
 
     /** As in {@link ArrivalSurvey}, like the next method. */

@@ -23,9 +23,11 @@ final class DispatchWindowTest {
 
         window.limitWriteCount(50, () -> true);
         assertThat(window.hasRoom()).isFalse();
+        assertThat(window.isNearCountLimit()).isTrue();
 
         window.limitWriteCount(50, () -> false);
         assertThat(window.hasRoom()).isTrue();
+        assertThat(window.isNearCountLimit()).isFalse();
     }
 
     @Test
