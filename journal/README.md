@@ -122,6 +122,7 @@ describes today's.
 - [Pacing builds, scrubs and restores](design/maintenance-pacing.md)
 - [What a build, a restore and a repair cost a large cluster](design/maintenance-bursts.md)
 - [Jobs beside a slow node](design/stragglers.md)
+- [A slow node costs no more than a dead one](design/slow-nodes.md)
 - [Expiry that keeps up with the inserts](design/expiry-credit.md)
 - [Large clusters before 0.3.0](design/scale-before-0.3.0.md)
 - [The whole fault sequence on the design of 0.4.0](design/scale-sequence.md)

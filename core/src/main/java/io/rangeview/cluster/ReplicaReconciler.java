@@ -81,11 +81,12 @@ public final class ReplicaReconciler {
     /** Starts reconciling. Any thread may call it. */
     public void start() {
         metadataService.addListener(runtime.loop(), this::handleMetadata);
-        runtime.loop().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+        runtime.loop().scheduleRepeatedly(TICK_NANOS, this::reconcileRanges);
     }
 
-    private void handleTick() {
-        remainingTransferCount = MAX_TRANSFERS_PER_TICK;
+    /** Reconciles the ranges that are due: all of them while this node is slow. Call it on the shard's loop. */
+    public void reconcileRanges() {
+        remainingTransferCount = isSlow.test(runtime.nodeId()) ? heldRanges.size() : MAX_TRANSFERS_PER_TICK;
         Collection<Integer> dueRanges = unsettledRanges;
         if (--ticksUntilFullPass <= 0 || isSlow.test(runtime.nodeId())) {
             ticksUntilFullPass = TICKS_PER_FULL_PASS;

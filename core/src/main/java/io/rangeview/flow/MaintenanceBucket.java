@@ -132,7 +132,7 @@ public final class MaintenanceBucket {
     }
 
     /** Returns whether the node has served a client lately. A queue that delays no client does no harm. */
-    synchronized boolean hasForegroundWork() {
+    public synchronized boolean hasForegroundWork() {
         if (hasNewForegroundWork) {
             hasNewForegroundWork = false;
             foregroundEndNanos = getNowNanos() + ServiceLimits.VIEW_LAG_NANOS;

@@ -35,6 +35,8 @@ public final class NodeHealth {
     /** A node refuses no client with fewer unfinished requests, so moving its clients would gain little. */
     private static final int MIN_CLIENT_QUEUE_LENGTH = 32;
 
+    private static final int MIN_STARVED_RATIO = 10;
+
     /** A late reply measures a slow link, so this only bounds the unanswered pings. */
     private static final long PING_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -57,6 +59,9 @@ public final class NodeHealth {
         List<Integer> listBehindRanges(boolean isSlow);
 
         int countClientRequests();
+
+        /** It may be true without cause in the first call after a pause. */
+        boolean isCpuSaturated();
     }
 
     private final ShardRuntime runtime;
@@ -72,6 +77,11 @@ public final class NodeHealth {
     private final LongHashSet lostPeerIds = new LongHashSet();
     private final Long2LongHashMap returnPingNanosByPeerId = new Long2LongHashMap(Long.MIN_VALUE);
     private @Nullable SlowNode ownReport;
+    private Runnable slownessListener = () -> {};
+    private long latestDelayNanos;
+    private long peersLatestDelayNanos;
+    private boolean haveBothPeersAnswered;
+    private boolean areWritesDelayed;
     private boolean isProbeRunning;
     private long probeStartNanos;
     private long probeNanos;
@@ -103,6 +113,16 @@ public final class NodeHealth {
         channel.startServer(HealthMessage.class, this::handleMessage);
         transport.addPeerListener(this::handleReachabilityChange);
         runtime.loop().scheduleRepeatedly(ROUND_NANOS, this::runRound);
+    }
+
+    /** {@code listener} runs as the shard becomes slow. A timer would first wait in the shard's queue. */
+    public void setSlownessListener(Runnable listener) {
+        slownessListener = listener;
+    }
+
+    /** Returns whether the shard's latest delay was far above its peers' even without the entries that wait to be applied. */
+    public boolean areWritesDelayed() {
+        return areWritesDelayed;
     }
 
     /** Returns whether no peer has sent a ping or a reply for a whole round, although some still count as reachable. */
@@ -161,6 +181,7 @@ public final class NodeHealth {
 
     /** The queue ends when the clients leave, so it counts until the shard is no longer slow. */
     private void publishOwnReport(long nowNanos, List<Long> peerIds) {
+        boolean wasSlow = ownReport != null;
         boolean hadClientQueue = ownReport != null && ownReport.hasClientQueue();
         boolean hasClientQueue =
                 hadClientQueue || work.countClientRequests() * runtime.shardCount() >= MIN_CLIENT_QUEUE_LENGTH;
@@ -172,12 +193,15 @@ public final class NodeHealth {
             var notice = new HealthMessage.SlowNotice(hasClientQueue, behindRanges);
             peerIds.forEach(peerId -> channel.sendNotification(peerId, notice));
         }
+        if (!wasSlow) {
+            slownessListener.run();
+        }
     }
 
     /** Returns the duration of the last probe, or the age of one that is stuck, and starts the next. */
     private long measureQueueNanos(long nowNanos) {
         if (isProbeRunning) {
-            return Math.max(probeNanos, nowNanos - probeStartNanos);
+            return getProbeNanos(nowNanos);
         }
         isProbeRunning = true;
         probeStartNanos = nowNanos;
@@ -190,11 +214,16 @@ public final class NodeHealth {
 
     private void judgeDelay(long nowNanos, long writeDelayNanos, long backlogNanos) {
         long delayNanos = writeDelayNanos + backlogNanos;
+        latestDelayNanos = delayNanos;
         detector.updateTypicalDelay(delayNanos);
         boolean wasSlow = detector.isSlow();
         long peerDelayNanos = Math.max(latestPeerDelayNanos, previousPeerDelayNanos);
         detector.addSample(
-                nowNanos, backlogNanos < MIN_SLOW_BACKLOG_NANOS ? writeDelayNanos : delayNanos, peerDelayNanos);
+                nowNanos,
+                backlogNanos < MIN_SLOW_BACKLOG_NANOS ? writeDelayNanos : delayNanos,
+                peerDelayNanos,
+                this::isStarvedAlone);
+        areWritesDelayed = detector.exceedsTolerance(writeDelayNanos, peerDelayNanos);
         if (detector.isSlow() && !wasSlow) {
             LOGGER.info(
                     "Shard {} is slow and hands over its work: its delay is {} ms, of which {} ms are a round trip and {} ms the workers and the log's sync, against {} ms on its peers",
@@ -206,6 +235,20 @@ public final class NodeHealth {
         } else if (wasSlow && !detector.isSlow()) {
             LOGGER.info("Shard {} is no longer slow", runtime.shardIndex());
         }
+    }
+
+    /**
+     * Typical delays follow an overload of all nodes too late for a verdict from two samples, so that needs the latest ones of two peers. After a
+     * peer's death, both survivors of its ranges are saturated, and one of them is a little earlier.
+     */
+    private boolean isStarvedAlone() {
+        return work.isCpuSaturated()
+                && haveBothPeersAnswered
+                && latestDelayNanos > MIN_STARVED_RATIO * peersLatestDelayNanos;
+    }
+
+    private long getProbeNanos(long nowNanos) {
+        return isProbeRunning ? Math.max(probeNanos, nowNanos - probeStartNanos) : probeNanos;
     }
 
     private void sendPings(long nowNanos, List<Long> peerIds) {
@@ -250,7 +293,9 @@ public final class NodeHealth {
                 channel.sendResponse(
                         caller,
                         new HealthMessage.PingReply(
-                                detector.getTypicalDelayNanos(), loopDelayMeter.getLocalDelayNanos()));
+                                detector.getTypicalDelayNanos(),
+                                loopDelayMeter.getLocalDelayNanos(),
+                                Math.max(latestDelayNanos, getProbeNanos(runtime.getNowNanos()))));
             case HealthMessage.SlowNotice(boolean hasClientQueue, List<Integer> behindRanges) -> {
                 long peerId = caller.route().nodeId();
                 noticeNanosByNodeId.put(peerId, runtime.getNowNanos());
@@ -276,9 +321,13 @@ public final class NodeHealth {
         long excessNanos = elapsedNanos - distances.getDistanceNanos(senderId);
         if (pingNanos - answeredPingNanos > 0) {
             answeredPingNanos = pingNanos;
+            haveBothPeersAnswered = false;
+            peersLatestDelayNanos = reply.latestDelayNanos();
             roundTripNanos = excessNanos;
             loopDelayMeter.recordPeerDelay(reply.loopDelayNanos());
         } else if (pingNanos == answeredPingNanos) {
+            haveBothPeersAnswered = true;
+            peersLatestDelayNanos = Math.max(peersLatestDelayNanos, reply.latestDelayNanos());
             roundTripNanos = Math.min(roundTripNanos, excessNanos);
         }
     }

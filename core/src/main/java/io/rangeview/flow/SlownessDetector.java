@@ -2,6 +2,7 @@ package io.rangeview.flow;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides from periodic samples whether this shard is slow. Slowness is relative, so a cluster that is overloaded everywhere
@@ -28,14 +29,22 @@ final class SlownessDetector {
     private static final double MIN_INCREMENT = -1;
     private static final double MAX_INCREMENT = 2;
 
-    /** A stall of under six samples makes no node slow. */
+    /** A stall of under six samples makes no node with idle CPU time slow. */
     private static final double MAX_SUM = 6 * MAX_INCREMENT;
+
+    /**
+     * A queue in front of saturated CPUs does not end as a stall of the disk does, and grows to the clients' timeout within about a second. It
+     * also delays the samples. So each such interval between two samples counts as one.
+     */
+    private static final long STARVED_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
     /** The latest comes first. */
     private final long[] recentDelaysNanos = new long[8];
 
     private long typicalDelayNanos;
     private double sum;
+    private long lastSampleNanos;
+    private boolean wasToleranceExceeded;
     private boolean isSlow;
     private long lastSlowNanos;
     private long recoveryNanos;
@@ -52,13 +61,22 @@ final class SlownessDetector {
         return typicalDelayNanos;
     }
 
-    /** @param peerDelayNanos a {@link #getTypicalDelayNanos} */
-    void addSample(long nowNanos, long delayNanos, long peerDelayNanos) {
-        double toleratedNanos = Math.max(
-                (double) MIN_SLOW_DELAY_NANOS,
-                (isSlow ? SLOW_TOLERANCE_FACTOR : HEALTHY_TOLERANCE_FACTOR) * peerDelayNanos);
-        double increment = StrictMath.log(Math.max(1, delayNanos) / toleratedNanos) / StrictMath.log(2);
-        sum = Math.clamp(sum + Math.clamp(increment, MIN_INCREMENT, MAX_INCREMENT), 0, MAX_SUM);
+    boolean exceedsTolerance(long delayNanos, long peerDelayNanos) {
+        return delayNanos > computeToleratedNanos(peerDelayNanos);
+    }
+
+    /**
+     * @param peerDelayNanos a {@link #getTypicalDelayNanos}
+     * @param isCpuSaturated is asked only about samples that exceed the tolerance, and the first of those only starts its measurement
+     */
+    void addSample(long nowNanos, long delayNanos, long peerDelayNanos, BooleanSupplier isCpuSaturated) {
+        double ratio = Math.max(1, delayNanos) / computeToleratedNanos(peerDelayNanos);
+        double increment = Math.clamp(StrictMath.log(ratio) / StrictMath.log(2), MIN_INCREMENT, MAX_INCREMENT);
+        boolean isStarved = increment > 0 && isCpuSaturated.getAsBoolean() && wasToleranceExceeded;
+        double weight = isStarved ? (double) (nowNanos - lastSampleNanos) / STARVED_SAMPLE_NANOS : 1;
+        sum = Math.clamp(sum + weight * increment, 0, MAX_SUM);
+        lastSampleNanos = nowNanos;
+        wasToleranceExceeded = increment > 0;
         long healthyNanos = nowNanos - lastSlowNanos;
         if (sum == MAX_SUM) {
             if (!isSlow) {
@@ -70,6 +88,11 @@ final class SlownessDetector {
         } else if (healthyNanos > recoveryNanos) {
             isSlow = false;
         }
+    }
+
+    private double computeToleratedNanos(long peerDelayNanos) {
+        double factor = isSlow ? SLOW_TOLERANCE_FACTOR : HEALTHY_TOLERANCE_FACTOR;
+        return Math.max((double) MIN_SLOW_DELAY_NANOS, factor * peerDelayNanos);
     }
 
     /** Call it once for each sample. */

@@ -23,6 +23,7 @@ import io.rangeview.flow.NodeHealth;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.flow.QueueProbe;
 import io.rangeview.flow.SiteDistances;
+import io.rangeview.flow.YieldingWorkers;
 import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.memory.MemoryUse;
@@ -100,6 +101,7 @@ final class Shard {
     private final ViewLagMeter lagMeter;
     private final CostScheduler costScheduler;
     private final CpuMeter cpuMeter;
+    private final YieldingWorkers replicaWorkers;
     private final NodeHealth health;
     private final SiteDistances distances;
     private final FeedSource feedSource;
@@ -147,6 +149,11 @@ final class Shard {
         }
 
         @Override
+        public boolean isCpuSaturated() {
+            return cpuMeter.isSaturated();
+        }
+
+        @Override
         public int countClientRequests() {
             return coordinator.countUnfinishedRequests();
         }
@@ -183,6 +190,7 @@ final class Shard {
         ViewGate gate = shared.gate();
         this.applyBacklog = new ApplyBacklog(runtime);
         this.cpuMeter = environment.cpuMeter();
+        this.replicaWorkers = new YieldingWorkers(runtime);
         this.costScheduler = new CostScheduler(runtime.clock());
         this.lagMeter = new ViewLagMeter(runtime, this::sampleGate);
         transport.addPeerListener((_, isReachable) -> {
@@ -299,14 +307,15 @@ final class Shard {
             metadata = newMetadata;
             metadataListeners.forEach(Runnable::run);
         });
-        new ReplicaReconciler(
-                        runtime,
-                        transport,
-                        metadataService,
-                        this::findLocalReplica,
-                        this::shouldAvoid,
-                        (peerId, range) -> loads.acceptsLeadership(peerId, range, connectivity.isIsolated()))
-                .start();
+        var reconciler = new ReplicaReconciler(
+                runtime,
+                transport,
+                metadataService,
+                this::findLocalReplica,
+                this::shouldAvoid,
+                (peerId, range) -> loads.acceptsLeadership(peerId, range, connectivity.isIsolated()));
+        reconciler.start();
+        health.setSlownessListener(reconciler::reconcileRanges);
     }
 
     /** Runs {@code listener} now and after each change of the shard's metadata. */
@@ -425,7 +434,7 @@ final class Shard {
 
     private ReplicaEnvironment createReplicaEnvironment(long queueBytes) {
         return new ReplicaEnvironment(
-                runtime,
+                runtime.withForegroundWorkers(replicaWorkers),
                 maintenanceTransport,
                 metadata.getLayout(),
                 this::getMetadata,
@@ -521,6 +530,25 @@ final class Shard {
         return isSlow(nodeId) || diskAdmission.shouldAvoid(nodeId);
     }
 
+    /** Clients and an operator's repair wait for this slow node, but no quorum or proof does while its ranges' other replicas are healthy. */
+    private boolean shouldReplicasYield() {
+        long nodeId = runtime.nodeId();
+        boolean isAwaited =
+                (health.areWritesDelayed() && shared.maintenanceBucket().hasForegroundWork())
+                        || metadata.jobs().stream().anyMatch(job -> job.isOperatorRepairWaitingFor(nodeId));
+        return isAwaited
+                && cpuMeter.isSaturated()
+                && metadata.ranges().stream()
+                        .map(RangePlacement::replicas)
+                        .filter(replicaIds -> replicaIds.contains(nodeId))
+                        .allMatch(replicaIds -> replicaIds.stream()
+                                        .filter(id -> transport.isReachable(id)
+                                                && !shouldAvoid(id)
+                                                && !loads.getPhase(id).isOutOfService())
+                                        .count()
+                                > replicaIds.size() / 2);
+    }
+
     private void publishLoad() {
         // A write waits to be applied, and then to be stored in its views. The gate shows later what both queues miss.
         long queueLagNanos = applyBacklog.getCommonBacklogNanos() + views.getBacklogNanos();
@@ -530,6 +558,7 @@ final class Shard {
             lagMeter.recordAbsence();
         }
         loads.publishReport(load, metadata.ranges());
+        replicaWorkers.addSample(isSlow() && shouldReplicasYield());
         maintenanceBudget.recordLoad(health.getQueueNanos(), queueLagNanos, loads.getMaxViewLagNanos());
         long distanceNanos = distances.getMaxDistanceNanos(transport.getReachablePeers());
         maintenanceBudget.setDistanceNanos(distanceNanos);

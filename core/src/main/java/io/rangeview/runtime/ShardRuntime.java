@@ -34,6 +34,20 @@ public record ShardRuntime(
         return baseRange % shardCount == shardIndex;
     }
 
+    public ShardRuntime withForegroundWorkers(WorkerPool workers) {
+        return new ShardRuntime(
+                nodeId,
+                incarnation,
+                shardIndex,
+                shardCount,
+                clock,
+                clusterClock,
+                loop,
+                workers,
+                backgroundWorkers,
+                random);
+    }
+
     public long getNowNanos() {
         return clock.getMonotonicNanos();
     }

@@ -49,7 +49,7 @@ class NodeHealthTest {
                 HealthMessage.class,
                 (caller, _) -> peer.schedule(
                         Duration.ofSeconds(1).toNanos(),
-                        () -> channel.sendResponse(caller, new HealthMessage.PingReply(0, 0))));
+                        () -> channel.sendResponse(caller, new HealthMessage.PingReply(0, 0, 0))));
 
         simulator.runFor(Duration.ofSeconds(5));
 
@@ -84,6 +84,11 @@ class NodeHealthTest {
         @Override
         public List<Integer> listBehindRanges(boolean isSlow) {
             return List.of(0);
+        }
+
+        @Override
+        public boolean isCpuSaturated() {
+            return false;
         }
 
         @Override

@@ -16,6 +16,7 @@ final class SlownessDetectorTest {
 
     private final SlownessDetector detector = new SlownessDetector();
     private long nowNanos;
+    private boolean isCpuSaturated;
 
     @Test
     void ignoresAShortStallASmallDelayAndADelayThatPeersShare() {
@@ -23,6 +24,16 @@ final class SlownessDetectorTest {
         assertThat(countSlowSeconds(5, 1, 1)).isZero();
         assertThat(countSlowSeconds(5, 9, 0)).isZero();
         assertThat(countSlowSeconds(5, 900, 300)).isZero();
+    }
+
+    @Test
+    void findsANodeWithSaturatedCpusWithinASecondUnlessItsPeersShareTheDelay() {
+        isCpuSaturated = true;
+        assertThat(countSlowSeconds(60, 900, 400)).isZero();
+
+        countSlowSeconds(1, 40, 1);
+
+        assertThat(detector.isSlow()).isTrue();
     }
 
     @Test
@@ -59,7 +70,8 @@ final class SlownessDetectorTest {
                         .mapToLong(peerIndex -> nodes.get(peerIndex).getTypicalDelayNanos())
                         .max()
                         .orElseThrow();
-                nodes.get(index).addSample(round * MILLISECONDS.toNanos(250), delaysNanos[index], peerDelayNanos);
+                nodes.get(index)
+                        .addSample(round * MILLISECONDS.toNanos(250), delaysNanos[index], peerDelayNanos, () -> false);
                 slowSampleCounts[index] += nodes.get(index).isSlow() ? 1 : 0;
             }
         }
@@ -74,7 +86,11 @@ final class SlownessDetectorTest {
         int slowSampleCount = 0;
         for (int index = 0; index < seconds * SAMPLES_PER_SECOND; index++) {
             nowNanos += MILLISECONDS.toNanos(1_000 / SAMPLES_PER_SECOND);
-            detector.addSample(nowNanos, MILLISECONDS.toNanos(delayMillis), MILLISECONDS.toNanos(peerDelayMillis));
+            detector.addSample(
+                    nowNanos,
+                    MILLISECONDS.toNanos(delayMillis),
+                    MILLISECONDS.toNanos(peerDelayMillis),
+                    () -> isCpuSaturated);
             slowSampleCount += detector.isSlow() ? 1 : 0;
         }
         return slowSampleCount / SAMPLES_PER_SECOND;

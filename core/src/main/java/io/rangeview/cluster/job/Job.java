@@ -137,6 +137,11 @@ public record Job(
         return report == null || !report.completedUnits().contains((long) range);
     }
 
+    /** Returns whether this is a running repair that an operator has started, and it lacks the part of {@code nodeId}. */
+    public boolean isOperatorRepairWaitingFor(long nodeId) {
+        return !isAutomatic && state == JobState.RUNNING && getKind() == JobKind.REPAIR && !isPhaseFinishedBy(nodeId);
+    }
+
     public boolean isPhaseFinishedBy(long nodeId) {
         if (getKind().hasDriver()) {
             return progress.values().stream().anyMatch(JobProgress::isFinished);

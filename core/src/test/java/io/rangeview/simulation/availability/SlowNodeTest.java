@@ -8,6 +8,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.simulation.cluster.FeedTraffic;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.SourceMessage;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One slow node must not slow the writes that other nodes coordinate (I18). All times are simulated. */
 final class SlowNodeTest {
@@ -60,6 +62,26 @@ final class SlowNodeTest {
         // Feeds wait for their pairing delay after the node counts as healthy.
         cluster.runFor(Duration.ofSeconds(6));
         assertThat(countFramesOfNewWrites(cluster, slowMachine, 300)).isPositive();
+    }
+
+    /** From a cost factor of about 50 on, the node has more work than CPU time. */
+    @ParameterizedTest
+    @ValueSource(ints = {65, 75})
+    void handsOverItsRangesBeforeTheQueueOfItsCpuFailsAWrite(int costFactor) {
+        ShipmentCluster cluster = createCluster(6);
+        List<Machine> coordinators = cluster.getMachines().subList(1, 6);
+        measureWriteP99Nanos(cluster, coordinators, 1);
+
+        cluster.getMachine(0).getProcess().getProcessor().setCostFactor(costFactor);
+
+        measureWriteP99Nanos(cluster, coordinators, 4);
+        assertThat(countLedRanges(cluster, cluster.getMachine(0))).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "no replica answered in time")
+    void handsOverItsRangesInTimeWithAThirdOfTheCpuTimeThatItsEventLoopNeeds() {
+        handsOverItsRangesBeforeTheQueueOfItsCpuFailsAWrite(150);
     }
 
     @Test

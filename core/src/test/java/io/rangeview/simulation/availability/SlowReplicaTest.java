@@ -75,7 +75,9 @@ final class SlowReplicaTest {
         cluster.getCluster()
                 .getNetwork()
                 .setSlowLink(slowMachine.getAddress(), Duration.ofMillis(200).toNanos(), 0);
-        cluster.writeRows(slowMachine, ROW_COUNT, 1, 10);
+        for (int driver = 1; driver <= 5; driver++) { // One burst can fall between two samples.
+            cluster.writeRows(slowMachine, ROW_COUNT, driver, 10);
+        }
         countFailedWrites(15);
         assertThat(isSlowCoordinator()).isTrue();
 

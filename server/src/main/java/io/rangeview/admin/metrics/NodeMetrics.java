@@ -260,6 +260,11 @@ public record NodeMetrics(
                     "cause",
                     formatConstant(limit.name()));
         }
+        metrics.addGauge("slow", "1 while the node is much slower than its peers.", maintenance.isSlow() ? 1 : 0);
+        metrics.addGauge(
+                "behind_replicas",
+                "The replicas of a slow node that are seconds behind, and count as failed.",
+                maintenance.behindRanges().size());
         metrics.addGauge(
                 "expiry_lag_seconds",
                 "Age of the oldest expired row that the base replicas have not removed.",
