@@ -360,6 +360,22 @@ class TransferIT {
         runCommand("import", "--table=k.by_driver", file).assertFailure(1, "is a view");
     }
 
+    @Test
+    void exportsAnAggregateView() throws IOException {
+        session.execute("CREATE TABLE k.loads (id int PRIMARY KEY, depot int, weight int)");
+
+        Path file = writeLines("id,depot,weight", 3000, index -> index + "," + index % 2 + ",5");
+        runCommand("import", "--table=k.loads", file).assertSuccess();
+        session.execute("CREATE MATERIALIZED VIEW k.load_totals AS SELECT count(*) AS loads, sum(weight) AS mass"
+                + " FROM k.loads WHERE depot IS NOT NULL GROUP BY depot PRIMARY KEY (depot)");
+        Path exportedFile = file.resolveSibling("load_totals.csv");
+
+        runCommand("export", "--table=k.load_totals", exportedFile).assertSuccess();
+
+        assertThat(Files.readAllLines(exportedFile))
+                .containsExactlyInAnyOrder("depot,loads,mass", "0,1500,7500", "1,1500,7500");
+    }
+
     /** In one batch the greater value would win, so the values fall. */
     @ParameterizedTest
     @CsvSource({"equal_keys, int, int, 1", "static_cells, int, int STATIC, 2", "decimal_keys, decimal, int, 1.00"})

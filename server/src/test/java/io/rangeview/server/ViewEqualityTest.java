@@ -8,6 +8,7 @@ import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import io.rangeview.bench.differential.Outcome;
+import io.rangeview.bench.differential.RandomTotals;
 import io.rangeview.bench.differential.RandomView;
 import io.rangeview.bench.differential.Scenario;
 import io.rangeview.bench.differential.Server;
@@ -77,6 +78,17 @@ class ViewEqualityTest {
 
             assertThat(rowCounts.stream().mapToInt(CompletableFuture::join).sum())
                     .isGreaterThan(10 * SEED_COUNT);
+        }
+    }
+
+    @Test
+    void everyAggregateViewEqualsTheGroupsOfItsRows() {
+        try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+            List<CompletableFuture<Integer>> groupCounts = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runTotalsScenario(seed), executor))
+                    .toList();
+            assertThat(groupCounts.stream().mapToInt(CompletableFuture::join).sum())
+                    .isGreaterThan(5 * SEED_COUNT);
         }
     }
 
@@ -220,6 +232,59 @@ class ViewEqualityTest {
         views.forEach(view -> executeStatement("DROP MATERIALIZED VIEW " + view.name()));
         scenario.listDropStatements().forEach(this::executeStatement);
         return rowCount;
+    }
+
+    /** Returns the number of groups that were compared. */
+    private int runTotalsScenario(long seed) {
+        Scenario scenario = new Scenario(seed, 2);
+        scenario.generateTableDefinitions().forEach(this::executeStatement);
+        List<RandomTotals> views = new ArrayList<>(List.of(createTotals(scenario), createTotals(scenario)));
+        int groupCount = 0;
+        for (int index = 1; index <= WRITE_COUNT; index++) {
+            Step step = scenario.generateWrite();
+            String location = "-Dviews.seed=" + seed + " -Dviews.count=1, write " + index + ": " + step;
+            Outcome outcome = server.executeStep(step);
+            assertThat(!outcome.isError() || outcome.isRefusal())
+                    .as("%s: %s", location, outcome)
+                    .isTrue();
+            step.waitForExpiry();
+            if (index == WRITE_COUNT / 2) {
+                views.add(createTotals(scenario));
+            }
+            if (step.expiresAfterSeconds() > 0 || index % WRITES_PER_CHECK == 0) {
+                for (RandomTotals view : views) {
+                    List<String> expectedGroups = selectSerially(view.groupQuery());
+                    assertThat(selectSerially(view.query()))
+                            .as("%s, %s", location, view.definition())
+                            .isEqualTo(expectedGroups);
+                    groupCount += expectedGroups.size();
+                }
+            }
+        }
+        for (RandomTotals view : views) {
+            executeStatement("DROP MATERIALIZED VIEW " + view.name());
+            executeStatement("DROP MATERIALIZED VIEW " + view.rowView().name());
+        }
+        scenario.listDropStatements().forEach(this::executeStatement);
+        return groupCount;
+    }
+
+    private RandomTotals createTotals(Scenario scenario) {
+        RandomTotals totals = scenario.generateTotals();
+        executeStatement(totals.definition());
+        createView(totals.rowView());
+        waitUntil(
+                () -> isReadable(new RandomView(totals.name(), "", "", List.of("total0"), 0, "")), totals.definition());
+        return totals;
+    }
+
+    private List<String> selectSerially(String query) {
+        return server.getSession()
+                .execute(SimpleStatement.newInstance(query)
+                        .setConsistencyLevel(ConsistencyLevel.SERIAL)
+                        .setPageSize(3))
+                .map(Server::formatRow)
+                .all();
     }
 
     private RandomView createUnassignedView(String name) {

@@ -17,13 +17,9 @@ import java.util.stream.Collectors;
 public record RandomView(
         String name, String tableName, String definition, List<String> columnNames, int keyColumnCount, String filter) {
     static RandomView generateView(String name, RandomTable table, Choices choices) {
-        List<RandomColumn> cells = table.listColumns(Role.REGULAR).stream()
-                .filter(column -> !column.name().startsWith("added"))
-                .toList();
-        List<RandomColumn> candidates = cells.stream()
-                .filter(column ->
-                        !column.type().isMultiCell() && !column.type().name().equals("duration"))
-                .toList();
+        List<RandomColumn> cells = listPermanentCells(table);
+        List<RandomColumn> candidates =
+                cells.stream().filter(RandomView::canBeKey).toList();
         List<RandomColumn> unorderedKey = choices.pickSubset(candidates, 45);
         unorderedKey.addAll(table.listKeyColumns());
         List<RandomColumn> key = choices.shuffleElements(unorderedKey);
@@ -55,7 +51,18 @@ public record RandomView(
                 filter);
     }
 
-    private static List<String> generateFilters(
+    /** Returns the regular columns that no step drops. */
+    static List<RandomColumn> listPermanentCells(RandomTable table) {
+        return table.listColumns(Role.REGULAR).stream()
+                .filter(column -> !column.name().startsWith("added"))
+                .toList();
+    }
+
+    static boolean canBeKey(RandomColumn column) {
+        return !column.type().isMultiCell() && !column.type().name().equals("duration");
+    }
+
+    static List<String> generateFilters(
             RandomTable table, List<RandomColumn> cells, List<RandomColumn> key, Choices choices) {
         List<String> filters = new ArrayList<>();
         if (choices.isChosen(40)) {

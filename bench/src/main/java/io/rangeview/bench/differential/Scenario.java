@@ -60,6 +60,11 @@ public final class Scenario {
         return RandomView.generateView(table.getName() + "_view" + viewCount++, table, choices);
     }
 
+    public RandomTotals generateTotals() {
+        RandomTable table = pickTable();
+        return RandomTotals.generateTotals(table.getName() + "_totals" + viewCount++, table, choices);
+    }
+
     /** Call this before the first write, so that no index is on a column that the scenario drops. */
     IndexGenerator createIndexGenerator() {
         return new IndexGenerator(tables.getFirst(), choices);

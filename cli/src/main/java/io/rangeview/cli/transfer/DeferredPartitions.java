@@ -80,6 +80,17 @@ final class DeferredPartitions {
         return definition.getPartitionKey().stream().anyMatch(column -> !baseKeyNames.contains(column.getName()));
     }
 
+    /** Returns whether {@code view} has {@code GROUP BY}, so that no base row gives one of its rows. Older servers lack that column. */
+    static boolean isAggregateView(CqlSession session, TableLayout view) {
+        ViewMetadata definition = findDefinition(session.getMetadata(), view);
+        Row row = session.execute(
+                        "SELECT * FROM system_schema.views WHERE keyspace_name = ? AND view_name = ?",
+                        definition.getKeyspace().asInternal(),
+                        definition.getName().asInternal())
+                .one();
+        return row != null && row.getColumnDefinitions().contains("aggregates") && !row.isNull("aggregates");
+    }
+
     private static ViewMetadata findDefinition(Metadata metadata, TableLayout view) {
         return metadata.getKeyspaces().values().stream()
                 .flatMap(keyspace -> keyspace.getViews().values().stream())

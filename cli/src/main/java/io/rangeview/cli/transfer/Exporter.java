@@ -135,6 +135,12 @@ public final class Exporter {
                 || !DeferredPartitions.hasMutablePartitionKey(session.session(), table)) {
             return null;
         }
+        if (DeferredPartitions.isAggregateView(session.session(), table)) {
+            log.println(
+                    "warning: " + table.name()
+                            + " is read in parts, so a row that moves to another group during the export can count twice or never");
+            return null;
+        }
         try {
             var partitions = new DeferredPartitions(session.session(), table, selectedColumns, null);
             PreparedStatement statement = session.session().prepare(partitions.getQuery());

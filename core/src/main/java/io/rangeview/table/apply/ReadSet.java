@@ -19,6 +19,7 @@ import io.rangeview.schema.Column;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
 import io.rangeview.storage.KeyBatch;
+import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.edit.HeaderPages;
 import io.rangeview.table.edit.StampOrigin;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * Lists the rows that applying some entries will read, and tells whether an entry reads nothing else. Apply changes the {@link RangeState}
  * in the middle of an entry, so an entry that has started on a shard's loop cannot be abandoned at a miss. Reusable; not thread-safe.
  *
- * <p>Invariant: if {@link #addEntry} returns true for the next entry of a range and no record {@link #refersToOtherKeys}, apply reads only {@link #getKeys} from the store, and opens no
+ * <p>Invariant: if {@link #addEntry} returns true for the next entry of a range and no record {@link #refersToOtherKeys}, apply reads only {@link #getKeys} and {@link #listPartialKeys} from the store, and opens no
  * iterator. A wrong prediction would block the caller, and change no result.
  */
 public final class ReadSet {
@@ -74,6 +76,12 @@ public final class ReadSet {
 
     private record DecodedEntry(byte[] payload, Command command, RangeState state) {}
 
+    /** Of the accepted writes, those to a table with an aggregate view. */
+    private final List<AggregatedWrite> aggregatedWrites = new ArrayList<>(0);
+
+    /** @param firstKeyIndex that of the key of its first operation */
+    private record AggregatedWrite(Command.Write command, BaseTable table, RangeKeyspace keyspace, int firstKeyIndex) {}
+
     /** Returns the keys of the partition headers and rows that the added writes name. A key may occur more than once. */
     public KeyBatch getKeys() {
         return keys;
@@ -82,6 +90,7 @@ public final class ReadSet {
     public void clearKeys() {
         keys.clearKeys();
         headerKeyIndexes.clear();
+        aggregatedWrites.clear();
         if (!decodedEntries.isEmpty()) {
             decodedEntries = new ArrayList<>();
             nextEntryIndex = 0;
@@ -113,6 +122,37 @@ public final class ReadSet {
         return null;
     }
 
+    /**
+     * Returns the keys of the partial rows that the batch with the keys in {@code [startIndex, endIndex)} may also read, or null if they are unknown.
+     *
+     * @param recordFinder returns the stored record of a key index, or null if there is none
+     */
+    public @Nullable List<byte[]> listPartialKeys(
+            int startIndex, int endIndex, IntFunction<byte @Nullable []> recordFinder) {
+        PartialRowPredictor predictor = null;
+        for (int writeIndex = 0; writeIndex < aggregatedWrites.size(); writeIndex++) {
+            AggregatedWrite write = aggregatedWrites.get(writeIndex);
+            if (write.firstKeyIndex() < startIndex || write.firstKeyIndex() >= endIndex) {
+                continue;
+            }
+            List<RowOperation> operations = write.command().write().operations();
+            for (int index = 0; index < operations.size(); index++) {
+                int keyIndex = write.firstKeyIndex() + index;
+                byte[] record = recordFinder.apply(keyIndex);
+                if (predictor == null
+                        && PartialRowPredictor.changesNoPartialRow(write.table(), operations.get(index), record)) {
+                    continue;
+                }
+                predictor = predictor == null ? new PartialRowPredictor(write.keyspace()) : predictor;
+                byte[] rowKey = keys.getKey(keyIndex, new ByteSlice()).toByteArray();
+                if (!predictor.addOperation(write.command(), write.table(), operations.get(index), rowKey, record)) {
+                    return null;
+                }
+            }
+        }
+        return predictor == null ? List.of() : predictor.getKeys();
+    }
+
     /** Returns copies of the keys. */
     public List<byte[]> listRowKeys() {
         List<byte[]> rowKeys = new ArrayList<>(keys.getKeyCount());
@@ -142,12 +182,19 @@ public final class ReadSet {
         if (entry.type() != EntryType.COMMAND) {
             return true;
         }
+        int firstKeyIndex = keys.getKeyCount();
         Command command = findSmallWrite(entry.payload());
         BaseTable table = addKeys(command, state.getSchema());
         if (table == null || !(command instanceof Command.Write write) || !readsOnlyKeys(write, table, state)) {
             return false;
         }
         decodedEntries.add(new DecodedEntry(entry.payload(), write, state));
+        if (!table.getAggregates().isEmpty()) {
+            int headerKeyCount = table.getTable().clusteringKey().isEmpty() ? 0 : 1;
+            aggregatedWrites.add(
+                    new AggregatedWrite(write, table, state.getKeyspace(), firstKeyIndex + headerKeyCount));
+        }
+
         return true;
     }
 
@@ -189,7 +236,6 @@ public final class ReadSet {
 
     private boolean readsOnlyKeys(Command.Write write, BaseTable table, RangeState state) {
         return keys.getByteCount() < MAX_KEY_BYTES
-                && table.getAggregates().isEmpty()
                 && namesFewRows(write, table)
                 && !needsUnfinishedWork(write.write(), state)
                 && !mayBeLateResend(write, state)

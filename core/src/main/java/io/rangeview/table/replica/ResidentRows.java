@@ -11,8 +11,10 @@ import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.apply.ReadSet;
 import io.rangeview.table.state.RangeState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,12 @@ final class ResidentRows implements StoreReader {
     private final int[] recordOffsets = new int[MAX_KEY_COUNT];
     private final int[] recordLengths = new int[MAX_KEY_COUNT];
     private ByteWriter records = new ByteWriter();
+    private final IntFunction<byte @Nullable []> recordFinder = this::copyRecord;
+
+    /** The partial rows of aggregate views that the batch may read, and their records. */
+    private List<byte[]> partialKeys = List.of();
+
+    private final List<byte @Nullable []> partialRecords = new ArrayList<>(0);
     private int startKeyIndex;
     private int endKeyIndex;
 
@@ -81,16 +89,25 @@ final class ResidentRows implements StoreReader {
                 return false;
             }
         }
-        return true;
+        return tryCopyPartialRows();
     }
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         int keyIndex = family == Family.ROWS ? findKeyIndex(key) : -1;
-        if (keyIndex < 0) {
-            counters.increment(Counters.Counter.LOOP_BLOCKING_READS);
-            return store.get(family, key);
+        if (keyIndex >= 0) {
+            return copyRecord(keyIndex);
         }
+        for (int index = 0; family == Family.ROWS && index < partialKeys.size(); index++) {
+            if (Arrays.equals(partialKeys.get(index), key)) {
+                return partialRecords.get(index);
+            }
+        }
+        counters.increment(Counters.Counter.LOOP_BLOCKING_READS);
+        return store.get(family, key);
+    }
+
+    private byte @Nullable [] copyRecord(int keyIndex) {
         int offset = recordOffsets[keyIndex - startKeyIndex];
         int length = recordLengths[keyIndex - startKeyIndex];
         return length == ABSENT_LENGTH ? null : Arrays.copyOfRange(records.getArray(), offset, offset + length);
@@ -117,6 +134,32 @@ final class ResidentRows implements StoreReader {
                 ? !readSet.refersToOtherKeys(
                         keyIndex, records.getArray(), offset, recordLengths[keyIndex - startKeyIndex])
                 : lookup == ResidentAccess.Lookup.ABSENT;
+    }
+
+    private boolean tryCopyPartialRows() {
+        List<byte[]> keys = readSet.listPartialKeys(startKeyIndex, endKeyIndex, recordFinder);
+        if (keys == null) {
+            return false;
+        }
+        if (keys.isEmpty() && partialKeys.isEmpty()) {
+            return true;
+        }
+        partialKeys = keys;
+        partialRecords.clear();
+        int offset = records.getLength();
+        for (byte[] key : keys) {
+            ResidentAccess.Lookup lookup =
+                    access.findRecord(Family.ROWS, keySlice.setBytes(key, 0, key.length), records);
+            if (lookup != ResidentAccess.Lookup.FOUND && lookup != ResidentAccess.Lookup.ABSENT) {
+                return false;
+            }
+            partialRecords.add(
+                    lookup == ResidentAccess.Lookup.FOUND
+                            ? Arrays.copyOfRange(records.getArray(), offset, records.getLength())
+                            : null);
+            records.truncate(offset);
+        }
+        return true;
     }
 
     private int findKeyIndex(byte[] key) {

@@ -103,6 +103,11 @@ public record CellSection(boolean isStatic, @Nullable RowExpiry expiry, List<Cel
         return reader.hasRemaining() && reader.getArray()[reader.getPosition()] == 0;
     }
 
+    /** Returns whether the {@code firstByte} of a record shows that it has cells, none of which expires. */
+    public static boolean isLiveWithoutExpiry(int firstByte) {
+        return firstByte != 0 && (firstByte & EXPIRY_FLAG) == 0;
+    }
+
     public static int getCellCount(int header) {
         return header >>> FLAG_BITS;
     }
