@@ -7,10 +7,12 @@ asked for a snapshot, which a damaged replica does not send. The range stayed un
 
 **Cause.** The witnesses keep the entries that only one replica holds, but only a leader sends entries, and the damaged survivor led. It had released them with its last flush.
 
-**Fix.** A sole survivor that finds drift keeps its log from its last confirmed index, as a witness does, until another replica leads or its rows are replaced. The returning replicas replay that log, match each other, and replace it.
+**Fix.** A sole survivor keeps its log from its last confirmed index, as a witness does. If it has drifted, it does so until another replica leads or its rows are replaced. The returning replicas replay that log, match each other, and replace it.
+
+**The first fix** kept the log only from the moment at which the drift was found. In 2 of 24 seeds, batches had filled the simulation's small log before that.
 
 **Not chosen.** The survivor could yield to a witness. But it serves the range's intact tables, and a replica that has once been told to fetch a snapshot does not return to its rows.
 
-**Not covered.** A survivor that restarts forgets that index, and the entries may be gone before it finds the drift. `recover-range --keep` on an intact replica is then the documented remedy, which was not tried for this case.
+**Not covered.** A survivor that restarts forgets that index. If its log then fills, the range waits for `recover-range --keep` on an intact replica, which gives up the writes that only the witnesses hold.
 
 **Test.** `DriftedSurvivorRecoveryTest`.

@@ -325,10 +325,6 @@ public final class RangeMember implements StateMachine {
         environment.counters().increment(Counters.Counter.DRIFTED_BASE_REPLICAS);
         requestViewRebuild();
         BaseReplica driftedReplica = requireNonNull(replica);
-        if (driftedReplica.getDriftDetector().isSoleSurvivor()) {
-            // It can send no snapshot now, so an intact replica that returns must replay its log.
-            group.retainEntriesAfter(driftedReplica.getDriftDetector().getConfirmedIndex());
-        }
         if (driftedReplica.getFailedIndex() != 0) {
             applyFailures.recordFailure(getNodeId(), driftedReplica.getFailedIndex());
         }
@@ -348,14 +344,12 @@ public final class RangeMember implements StateMachine {
                 replica != null && replica.getDriftDetector().isSoleSurvivor()
                         ? replica.getDriftDetector().getConfirmedIndex()
                         : RaftNode.NO_REPLACEMENT_LOG);
-        if (!isSuspect || (!group.isLeader() && getReplicaIds().contains(group.getLeaderId()))) {
-            group.retainEntriesAfter(Long.MAX_VALUE);
-        }
         if (replica != null) {
             replica.handleTick();
         } else if (receiver != null) {
             receiver.pinChangeLogsIfDue();
         }
+        retainUnconfirmedEntries();
         if (replica != null && hasDriftMarks(replica)) {
             group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
         }
@@ -400,6 +394,15 @@ public final class RangeMember implements StateMachine {
             receiver = null;
         }
         closeReplica();
+    }
+
+    /** A sole survivor that turns out to have drifted sends no snapshot, so an intact replica that returns must replay its log. */
+    private void retainUnconfirmedEntries() {
+        if (replica != null && replica.getDriftDetector().isSoleSurvivor()) {
+            group.retainEntriesAfter(replica.getDriftDetector().getConfirmedIndex());
+        } else if (!isSuspect || (!group.isLeader() && getReplicaIds().contains(group.getLeaderId()))) {
+            group.retainEntriesAfter(Long.MAX_VALUE);
+        }
     }
 
     /** The restore marker keeps the suspicion through a restart. */
