@@ -12,7 +12,8 @@ audit lists no write without effect. The audits failed, and each source counted 
 **Wrong guess.** The seed divides chunks by 710, so it looked like an [endless snapshot](../membership/endless-snapshots.md). But no chunk was ever sent.
 
 **Fix.** An undisputed source also sends a snapshot if every voter that may answer has matched its chain. It first checks its rows against their digests, and that it has merged every unconfirmed write.
-A wait now names only the voters that have not matched, so a reachable one no longer hides it.
+A wait now names only the voters that have not matched, so a reachable one no longer hides it. At first `status` still showed it only two thirds of the time, which the full tests found:
+a source forgets a requester after 3 s, and its next refusal then replaced the wait by one for that reachable replica. Such a report now replaces no other.
 
 **The first proposal** had no check of the writes. An independent model reviewer found that two sources which had both skipped an acknowledged write would then be copied silently. A write without effect is merged, and a skipped one is not,
 so the sole survivor's test tells them apart. That range now waits, and `status` says so. With `anyMatch` instead of `allMatch`, a paused third replica's write was lost.

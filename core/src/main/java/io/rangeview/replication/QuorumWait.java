@@ -50,7 +50,11 @@ final class QuorumWait {
                 && !availability.isAvailable(nodeId);
     }
 
+    /** Ignores a wait that an available node will end, so that it hides no other. */
     void reportWait(WaitCause cause, List<Long> nodeIds) {
+        if (isResolved(cause, nodeIds) && isReportCurrent()) {
+            return;
+        }
         reportedCause = cause;
         reportedNodeIds = nodeIds;
         remainingReportTicks = REPORTED_WAIT_TICKS;
@@ -142,9 +146,11 @@ final class QuorumWait {
     }
 
     private boolean isReportCurrent() {
-        boolean isResolved = reportedCause == WaitCause.UNCONFIRMED_SOURCE
-                && reportedNodeIds.stream().anyMatch(availability::isAvailable);
-        return remainingReportTicks > 0 && !isResolved;
+        return remainingReportTicks > 0 && !isResolved(reportedCause, reportedNodeIds);
+    }
+
+    private boolean isResolved(@Nullable WaitCause cause, List<Long> nodeIds) {
+        return cause == WaitCause.UNCONFIRMED_SOURCE && nodeIds.stream().anyMatch(availability::isAvailable);
     }
 
     private @Nullable WaitCause findWaitCause(RaftNode node) {

@@ -103,7 +103,10 @@ final class MatchingSourcesTest {
         loseThirdDisk();
 
         assertThat(listDrivers(thirdReplica)).isEmpty();
-        assertThat(listAwaitedNodeIds()).containsOnly(List.of());
+        for (int second = 0; second < 60; second++) {
+            assertThat(listAwaitedNodeIds()).containsOnly(List.of());
+            cluster.runFor(Duration.ofSeconds(1));
+        }
     }
 
     /** Returns the nodes of each source's reported wait for a confirmation. */
