@@ -227,7 +227,8 @@ final class LeafCursor extends BatchCursor {
         int startIndex = 0;
         int endIndex = recordCount;
         long resolvedBytes = 0;
-        for (int step = 0; step < recordCount && resolvedBytes <= MAX_RESOLVED_BYTES; step++) {
+        long maxBytes = Math.min(MAX_RESOLVED_BYTES, memory.maxCachedRecordBytes());
+        for (int step = 0; step < recordCount && resolvedBytes <= maxBytes; step++) {
             int index = scan.isReversed() ? recordCount - 1 - step : step;
             if (!Tags.hasFlag(tags[index], Tags.EXTERNAL) && !leafView.mayUseOldVersion(tags[index])) {
                 continue;
@@ -245,12 +246,12 @@ final class LeafCursor extends BatchCursor {
             records[index] = record;
             tags[index] = outcome == Outcome.ABSENT ? Tags.DELETION : 0;
             resolvedBytes += key.getLength() + value.getLength();
-            if (resolvedBytes > MAX_RESOLVED_BYTES && scan.isReversed()) {
+            if (resolvedBytes > maxBytes && scan.isReversed()) {
                 startIndex = index;
                 batchStart = record.key();
                 knownGaps[index] = true;
                 nextLeaf = null;
-            } else if (resolvedBytes > MAX_RESOLVED_BYTES) {
+            } else if (resolvedBytes > maxBytes) {
                 endIndex = index + 1;
                 batchEnd = KeyRange.getSuccessor(record.key());
                 knownGaps[endIndex] = true;

@@ -302,6 +302,7 @@ public final class ResidentStore implements Stores, AutoCloseable {
         checkpointer.handleTick();
         bypasses.endBypasses();
         memory.compressor().trainIfDue();
+        memory.getTree(Family.ROWS).getHints().adjustSize(memory.pool().getUsedBytes());
         if (options.isReadByKey()) {
             warmer.handleTick();
         }

@@ -20,6 +20,7 @@ final class SlotHints {
     private static final int PAGE_BYTES_PER_HINT = 384;
 
     private static final int HUGE_PAGE_BYTES = 2 << 20;
+    private static final int MIN_BUCKET_COUNT = 1 << 13;
     private static final int BUCKET_HINT_COUNT = 4;
     private static final int BUCKET_BYTES = BUCKET_HINT_COUNT * Long.BYTES;
     private static final int FINGERPRINT_MASK = (1 << 15) - 1;
@@ -33,12 +34,16 @@ final class SlotHints {
     private final MemorySegment memory;
 
     private final long address;
-    private final long bucketCount;
+    private final long maxBucketCount;
+
+    /** A table that is larger than the records need would only miss the processor's caches more often. */
+    private volatile long bucketCount;
 
     SlotHints(long capacityBytes, boolean isSimulated) {
-        bucketCount = Math.clamp(
+        maxBucketCount = Math.clamp(
                 capacityBytes / PAGE_BYTES_PER_HINT / BUCKET_HINT_COUNT, 1, isSimulated ? 256 : Long.MAX_VALUE);
-        long byteCount = bucketCount * BUCKET_BYTES;
+        bucketCount = Math.min(maxBucketCount, MIN_BUCKET_COUNT);
+        long byteCount = maxBucketCount * BUCKET_BYTES;
         int alignment = byteCount < HUGE_PAGE_BYTES ? BUCKET_BYTES : HUGE_PAGE_BYTES;
         if (alignment == BUCKET_BYTES) {
             memory = Arena.ofAuto().allocate(byteCount, alignment);
@@ -48,6 +53,14 @@ final class SlotHints {
             memory = region.getMemory();
         }
         address = Math.ceilDiv(memory.address(), alignment) * alignment;
+    }
+
+    /** Doubles the used part of the table, which loses all hints, if a store of {@code usedBytes} has outgrown it. One thread calls it. */
+    void adjustSize(long usedBytes) {
+        long requiredCount = usedBytes / PAGE_BYTES_PER_HINT / BUCKET_HINT_COUNT;
+        if (requiredCount > bucketCount + bucketCount / 2) {
+            bucketCount = Math.min(maxBucketCount, Math.max(requiredCount, 2 * bucketCount));
+        }
     }
 
     /** Returns {@link #NO_HINT} if there is none. */
