@@ -51,8 +51,9 @@
  *
  * A write to one partition that meets a part or a lock is stored as a {@code QUEUED} intent. It runs once the parts and the
  * overlapping writes that arrived before it are gone, and no overlapping part has tested its conditions. During a stall it waits only
- * for its own rows. An entry runs at most one intent, and the leader proposes
- * further entries as soon as intents can run. A base read, a view's proof and a schema change wait for the intents that precede them
+ * for its own rows. An entry runs at most one intent, and the leader proposes further entries as soon as intents can run. A decided
+ * home part that delays nothing is left to the entry of its commit, or to the next tick.
+ * A base read, a view's proof and a schema change wait for the intents that precede them
  * ({@link io.rangeview.table.transaction.IntentMonitor}). Expiry does not pass the time of a condition that is yet to be tested.
  *
  * <h2>A client's order</h2>

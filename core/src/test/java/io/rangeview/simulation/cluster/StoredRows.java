@@ -31,14 +31,17 @@ import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.LargeCells;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.row.ViewRow;
+import io.rangeview.table.state.RangeState;
 import io.rangeview.view.segment.ViewGenerations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -103,6 +106,7 @@ public final class StoredRows {
     /** Fails unless the replicas of each range of each table hold the same bytes, besides garbage that awaits a scrub. */
     public static void checkReplicasAreEqual(SimulatedCluster cluster) {
         checkSliceDigests(cluster);
+        checkEntryTimestamps(cluster);
         ClusterMetadata metadata = cluster.getLatestMetadata();
         for (Table table : metadata.schema().tables()) {
             for (int range = 0; range < metadata.ranges().size(); range++) {
@@ -336,6 +340,26 @@ public final class StoredRows {
         for (int range = 0; range < metadata.ranges().size(); range++) {
             for (Machine holder : findHolders(cluster, metadata, range)) {
                 SliceDigestChecker.checkSlices(getStore(holder, false), new RangeKeyspace(metadata.getLayout(), range));
+            }
+        }
+    }
+
+    private static void checkEntryTimestamps(SimulatedCluster cluster) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (int range = 0; range < metadata.ranges().size(); range++) {
+            Map<Long, Long> microsByIndex = new HashMap<>();
+            for (Machine holder : findHolders(cluster, metadata, range)) {
+                RangeState state =
+                        RangeState.load(getStore(holder, false), new RangeKeyspace(metadata.getLayout(), range));
+                if (state == null) {
+                    continue;
+                }
+                long micros = state.getEntryTimestampMicros();
+                Long otherMicros = microsByIndex.putIfAbsent(state.getPosition().index(), micros);
+                if (otherMicros != null && otherMicros != micros) {
+                    throw new AssertionError("range " + range + " has the entry timestamp " + micros + " on " + holder
+                            + ", and " + otherMicros + " on another replica at the same index");
+                }
             }
         }
     }
