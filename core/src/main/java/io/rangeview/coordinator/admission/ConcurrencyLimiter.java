@@ -14,7 +14,8 @@ import java.util.function.BooleanSupplier;
  * some requests, so it does not lower the limit. Otherwise the limit grows, up to one second of the recent peak rate.
  *
  *  <p>While a large part of the requests is refused and the CPUs are saturated, a long queue saves no request, but each young collection copies it. The
- * limit is then what finishes in 100 ms. The usual target returns periodically, because a closed loop between the two would be refused for good.
+ * limit is then what finishes in 50 ms, or in twice the lowest latency, up to 100 ms. Behind a longer queue the views also fall back to catching up.
+ *  The usual target returns periodically, because a closed loop between the two would be refused for good.
  *
  * <p>Any thread may acquire permits and read the limit. Only the shard's event loop calls the other methods.
  */
@@ -28,7 +29,8 @@ public final class ConcurrencyLimiter {
     private static final int MIN_THROTTLED_LIMIT_PER_NODE = 32;
     private static final double THROTTLING_FACTOR = 0.9;
     private static final int SUCCESSES_PER_REFUSAL_IN_OVERLOAD = 4;
-    private static final long OVERLOAD_LATENCY_NANOS = 2 * ServiceLimits.READ_LATENCY_NANOS;
+    private static final long MIN_OVERLOAD_LATENCY_NANOS = ServiceLimits.READ_LATENCY_NANOS;
+    private static final long MAX_OVERLOAD_LATENCY_NANOS = 2 * MIN_OVERLOAD_LATENCY_NANOS;
     private static final long SHORT_QUEUE_PERIOD_NANOS = ServiceLimits.MAX_VIEW_LAG_NANOS;
 
     private static final int WRITE_BYTES_PER_PERMIT = 8 << 10;
@@ -145,7 +147,7 @@ public final class ConcurrencyLimiter {
 
     /** Returns how many requests keep the replicas busy without a wait near the attempt timeout. */
     public int computeDispatchLimit() {
-        return Math.max(burstLimit / 2, countPeakSuccesses(2 * OVERLOAD_LATENCY_NANOS));
+        return Math.max(burstLimit / 2, countPeakSuccesses(2 * MAX_OVERLOAD_LATENCY_NANOS));
     }
 
     private void shortenQueueInOverload(long nowNanos) {
@@ -155,7 +157,9 @@ public final class ConcurrencyLimiter {
         } else if (isShedding && areCpusSaturated) {
             shorteningNanos = isQueueShortened ? shorteningNanos : nowNanos;
             isQueueShortened = true;
-            limit = Math.min(limit, Math.max(minLimit, countPeakSuccesses(OVERLOAD_LATENCY_NANOS)));
+            long latencyNanos = Math.clamp(
+                    2 * (minLatencyNanos - transitNanos), MIN_OVERLOAD_LATENCY_NANOS, MAX_OVERLOAD_LATENCY_NANOS);
+            limit = Math.min(limit, Math.max(minLimit, countPeakSuccesses(latencyNanos)));
         }
     }
 

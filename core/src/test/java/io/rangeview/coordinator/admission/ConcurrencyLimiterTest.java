@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangeview.flow.ServiceLimits;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ConcurrencyLimiterTest {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ConcurrencyLimiter limiter = ConcurrencyLimiter.createForWrites(1, 0);
     private long nowNanos;
+    private long latencyNanos;
 
     @Test
     void doesNotCountTheTransitBetweenSitesAsQueueing() {
@@ -45,8 +48,10 @@ final class ConcurrencyLimiterTest {
         assertThat(measureLimit()).isEqualTo(512);
     }
 
-    @Test
-    void shortensItsQueueOnlyWhileItRefusesMuchAndTheCpusAreSaturated() {
+    @ParameterizedTest
+    @CsvSource({"0, 512", "40, 800", "200, 1000"})
+    void shortensItsQueueOnlyWhileItRefusesMuchAndTheCpusAreSaturated(int latencyMillis, int expectedLimit) {
+        latencyNanos = TimeUnit.MILLISECONDS.toNanos(latencyMillis);
         runWindows(8, 100, true);
         assertThat(limiter.getLimit()).isGreaterThanOrEqualTo(4096);
 
@@ -54,7 +59,7 @@ final class ConcurrencyLimiterTest {
         assertThat(limiter.getLimit()).isGreaterThanOrEqualTo(4096);
 
         runWindows(2, 5000, true);
-        assertThat(limiter.getLimit()).isBetween(999, 1000);
+        assertThat(limiter.getLimit()).isBetween(expectedLimit - 1, expectedLimit);
     }
 
     @Test
@@ -69,7 +74,7 @@ final class ConcurrencyLimiterTest {
         assertThat(limiter.getLimit()).isGreaterThan(2000);
     }
 
-    /** In each, 10,000 requests a second succeed at once. */
+    /** In each, 10,000 requests a second succeed after {@link #latencyNanos}. */
     private void runWindows(int windowCount, int refusalCount, boolean areCpusSaturated) {
         for (int window = 0; window < windowCount; window++) {
             var _ = limiter.checkOverload(nowNanos, () -> areCpusSaturated);
@@ -77,7 +82,7 @@ final class ConcurrencyLimiterTest {
             for (int index = 0; index < refusalCount; index++) {
                 limiter.recordRefusal();
             }
-            limiter.recordLatency(2500, nowNanos, nowNanos);
+            limiter.recordLatency(2500, nowNanos - latencyNanos, nowNanos);
         }
     }
 
