@@ -178,6 +178,11 @@ public final class SimulatedStore implements Stores {
     }
 
     @Override
+    public StoreSnapshot openNonFillingSnapshot() {
+        return new Snapshot(trees, mirror == null ? null : mirror.getStore().openNonFillingSnapshot());
+    }
+
+    @Override
     public StoreSnapshot openCachingSnapshot() {
         cachingSnapshotCount++;
         return new Snapshot(trees, mirror == null ? null : mirror.getStore().openCachingSnapshot());
