@@ -47,10 +47,12 @@ public final class FollowerLag {
         }
     }
 
-    /** Returns 0 if the voters confirm nothing at all: that is a fault, which refusing writes would not cure. */
     public long getLagNanos(long nowNanos) {
-        return reportCount == 0 || nowNanos - progressNanos >= 2 * ServiceLimits.FULL_REFUSAL_LAG_NANOS
-                ? 0
-                : nowNanos - oldestSentNanos;
+        return reportCount == 0 ? 0 : nowNanos - oldestSentNanos;
+    }
+
+    /** Returns whether the voters have confirmed nothing at all for seconds. Call it only while there is a lag. */
+    public boolean isStalled(long nowNanos) {
+        return nowNanos - progressNanos >= 2 * ServiceLimits.FULL_REFUSAL_LAG_NANOS;
     }
 }

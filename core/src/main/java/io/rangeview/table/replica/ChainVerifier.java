@@ -107,9 +107,21 @@ public final class ChainVerifier {
         return detector.getVerifiedIndex();
     }
 
-    /** Returns how far the fastest other voter is behind this replica. */
+    /** Returns how far the fastest other voter is behind this replica, or 0 after a fault that refusing writes would not cure. */
     long getFollowerLagNanos() {
-        return followerLag.getLagNanos(runtime.getNowNanos());
+        long nowNanos = runtime.getNowNanos();
+        long lagNanos = followerLag.getLagNanos(nowNanos);
+        return lagNanos > 0 && followerLag.isStalled(nowNanos) && !awaitsSlowVoter() ? 0 : lagNanos;
+    }
+
+    /** Such a voter confirms nothing until it has caught up with the last match. With witnesses, a replacement takes its place. */
+    private boolean awaitsSlowVoter() {
+        Membership membership = replica.getRaftGroup().getMembership();
+        return membership.witnesses().isEmpty()
+                && membership.voters().stream()
+                        .anyMatch(nodeId -> nodeId != runtime.nodeId()
+                                && environment.isSlow().test(nodeId)
+                                && environment.transport().isReachable(nodeId));
     }
 
     /** Call this before the replica advances its applied index to the end of {@code batch}. */

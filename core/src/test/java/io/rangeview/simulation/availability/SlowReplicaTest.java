@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,29 @@ final class SlowReplicaTest {
         assertThat(countFailedWrites(10)).isZero();
         stoppedMachine.start();
         assertConvergenceAfterRecovery();
+    }
+
+    /** The slow node applies about 250 of 500 writes a second, and is the only replica that can confirm a proof. */
+    @Test
+    void viewReadsResumeBesideASlowAndADeadNodeOfThree() {
+        cluster = new ShipmentCluster(1, 3, 1);
+        cluster.createView(DRIVER_VIEW);
+        cluster.getMachine(2)
+                .getProcess()
+                .setWorkerDelayNanos(Duration.ofSeconds(1).toNanos());
+        countFailedWrites(25, 500);
+
+        cluster.getMachine(1).crash();
+        countFailedWrites(35, 500);
+
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        long failedWriteCount = 0;
+        for (int second = 0; second < 10; second++) {
+            reads.add(cluster.startRead(cluster.getMachine(0), DRIVER_VIEW, 0, false));
+            failedWriteCount += countFailedWrites(1, 500);
+        }
+        assertThat(reads).as("view reads").allMatch(read -> read.state() == Future.State.SUCCESS);
+        assertThat(failedWriteCount).isLessThan(10 * 500);
     }
 
     @Test
@@ -145,12 +169,16 @@ final class SlowReplicaTest {
     }
 
     private long countFailedWrites(int seconds) {
+        return countFailedWrites(seconds, WRITES_PER_SECOND);
+    }
+
+    private long countFailedWrites(int seconds, int writesPerSecond) {
         List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
-        for (int index = 0; index < seconds * WRITES_PER_SECOND; index++) {
+        for (int index = 0; index < seconds * writesPerSecond; index++) {
             outcomes.add(cluster.startWrite(
                             cluster.getMachine(0), index % ROW_COUNT, List.of(createUpsert(0, index % 7, 10)))
                     .handle((_, failure) -> failure != null));
-            cluster.runFor(Duration.ofSeconds(1).dividedBy(WRITES_PER_SECOND));
+            cluster.runFor(Duration.ofSeconds(1).dividedBy(writesPerSecond));
         }
         return outcomes.stream().filter(cluster::waitFor).count();
     }

@@ -84,7 +84,8 @@ final class ClusterSimulation {
         this.simulator = new Simulator(seed);
         this.cluster = new SimulatedCluster(simulator, scenario.drawShape(simulator.getRandom()));
         this.chunkDivisor = cluster.getShape().chunkDivisor();
-        cluster.setCostFactor(scenario.isLarge() || scenario == Scenario.SLOW_NODES ? 1 : 0);
+        cluster.setCostFactor(
+                scenario.isLarge() || scenario == Scenario.SLOW_NODES || scenario == Scenario.SLOW_REPLICAS ? 1 : 0);
         cluster.setWorkerPressure(Math.floorMod(seed, 3) / 2.0);
         cluster.enableSendOrderChecker();
         cluster.setInlineUrgencies(

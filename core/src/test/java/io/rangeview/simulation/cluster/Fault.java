@@ -62,5 +62,7 @@ public enum Fault {
     /** As {@link #FAILURE_DURING_RESTART}, and the range's third replica restarts from an old disk. */
     OLD_DISK_OF_SURVIVOR,
     /** A running replica's rows are damaged, and both other replicas of one of its ranges crash. */
-    DRIFT_OF_SURVIVOR
+    DRIFT_OF_SURVIVOR,
+    /** One node's worker tasks take seconds, so that its replicas fall behind while its event loop answers. */
+    SLOW_WORKERS
 }

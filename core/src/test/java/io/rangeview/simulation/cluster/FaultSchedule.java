@@ -160,6 +160,10 @@ final class FaultSchedule {
                 undoLater(
                         "slow CPU on " + machine, () -> process.getProcessor().setCostFactor(cluster.getCostFactor()));
             }
+            case SLOW_WORKERS -> {
+                process.setWorkerDelayNanos(random.nextLong(500 * MILLISECOND, 7_000 * MILLISECOND));
+                undoLater("slow workers on " + machine, () -> process.setWorkerDelayNanos(0));
+            }
             case SLOW_LINK -> {
                 network.setSlowLink(
                         machine.getAddress(), simulator.drawDelayNanos(20 * MILLISECOND, 400 * MILLISECOND), 0.05);

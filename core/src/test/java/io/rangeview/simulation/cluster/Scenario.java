@@ -101,14 +101,24 @@ enum Scenario {
     /** Replicas that would be fenced survivors restart from old disks. */
     OLD_SURVIVORS(Fault.OLD_DISK_OF_SURVIVOR),
     /** Sole survivors beside witnesses apply writes to damaged rows. */
-    DRIFTED_SURVIVORS(Fault.DRIFT_OF_SURVIVOR);
+    DRIFTED_SURVIVORS(Fault.DRIFT_OF_SURVIVOR),
+    /** Replicas fall behind, with or without witnesses, while their partners crash and replicas move. */
+    SLOW_REPLICAS(
+            Fault.SLOW_WORKERS,
+            Fault.SLOW_CPU,
+            Fault.SLOW_LINK,
+            Fault.CRASH,
+            Fault.ADD_NODE,
+            Fault.REMOVE_NODE,
+            Fault.REPAIR);
 
-    /** Mixed scenarios omit these, which compose other faults. */
+    /** Mixed scenarios omit these, which compose other faults or have a scenario of their own. */
     private static final Set<Fault> COMPOSED_FAULTS = Set.of(
             Fault.FAILURE_DURING_RESTART,
             Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS,
             Fault.OLD_DISK_OF_SURVIVOR,
-            Fault.DRIFT_OF_SURVIVOR);
+            Fault.DRIFT_OF_SURVIVOR,
+            Fault.SLOW_WORKERS);
 
     private static final Set<Fault> SITE_FAULTS = Set.of(Fault.SITE_LOSS, Fault.PREFERRED_SITE_CHANGE);
     private static final Set<Fault> FIVE_VOTER_FAULTS =
@@ -154,6 +164,9 @@ enum Scenario {
         if (this == FENCED_SURVIVORS && random.nextBoolean()) {
             return ClusterShape.drawWithLayout(
                     random, random.nextInt(3) == 0 ? ReplicaLayout.FIVE_REPLICAS : ReplicaLayout.TWO_WITNESSES);
+        }
+        if (this == SLOW_REPLICAS && random.nextBoolean()) {
+            return ClusterShape.drawWithLayout(random, ReplicaLayout.TWO_WITNESSES);
         }
         if (this == OLD_SURVIVORS) {
             // Any further node would reveal the old disk.
