@@ -373,7 +373,7 @@ class TransferIT {
         runCommand("export", "--table=k.load_totals", exportedFile).assertSuccess();
 
         assertThat(Files.readAllLines(exportedFile))
-                .containsExactlyInAnyOrder("depot,loads,mass", "0,1500,7500", "1,1500,7500");
+                .containsExactlyInAnyOrder("\"depot\",loads,mass", "0,1500,7500", "1,1500,7500");
     }
 
     /** In one batch the greater value would win, so the values fall. */

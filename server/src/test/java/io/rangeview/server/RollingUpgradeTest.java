@@ -23,6 +23,9 @@ class RollingUpgradeTest {
     private static final int LATEST_VERSION = FeatureVersions.SUPPORTED.latest();
     private static final String CREATE_COUNTER_TABLE = "CREATE TABLE k.hits (id int PRIMARY KEY, total counter)";
 
+    private static final String CREATE_AGGREGATE_VIEW = "CREATE MATERIALIZED VIEW k.totals AS SELECT count(*) AS total"
+            + " FROM k.t WHERE v IS NOT NULL GROUP BY v PRIMARY KEY (v)";
+
     @TempDir
     Path root;
 
@@ -48,6 +51,9 @@ class RollingUpgradeTest {
                 assertThatThrownBy(() -> session.execute(CREATE_COUNTER_TABLE))
                         .isInstanceOf(InvalidQueryException.class)
                         .hasMessageContainingAll("counters need feature version 6", "upgrade --finalize");
+                assertThatThrownBy(() -> session.execute(CREATE_AGGREGATE_VIEW))
+                        .isInstanceOf(InvalidQueryException.class)
+                        .hasMessageContainingAll("GROUP BY need feature version 8", "upgrade --finalize");
                 assertThatThrownBy(() -> session.execute(
                                 "CREATE MATERIALIZED VIEW k.by_v AS SELECT * FROM k.t PRIMARY KEY (id, v)"))
                         .isInstanceOf(InvalidQueryException.class)
@@ -67,6 +73,11 @@ class RollingUpgradeTest {
                 assertThat(session.execute("SELECT total FROM k.hits").one().getLong(0))
                         .isEqualTo(2);
                 assertThat(session.execute("SELECT id FROM k.t").all()).hasSize(8);
+                session.execute(CREATE_AGGREGATE_VIEW);
+                cluster.waitUntil(() ->
+                        admin.listJobs().stream().allMatch(job -> job.state().equals("DONE")));
+                assertThat(session.execute("SELECT total FROM k.totals").one().getLong(0))
+                        .isEqualTo(8);
                 assertThat(session.getMetadata()
                                 .getKeyspace("k")
                                 .orElseThrow()

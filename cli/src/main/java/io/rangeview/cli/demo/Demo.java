@@ -58,7 +58,7 @@ public final class Demo {
             }
         }
         report.printSummary();
-        output.println("PASSED: no violation; the base table and both views equal the client's record.");
+        output.println("PASSED: no violation; the base table and all views equal the client's record.");
     }
 
     private static void runPhases(

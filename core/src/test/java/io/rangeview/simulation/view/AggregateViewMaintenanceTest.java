@@ -23,6 +23,7 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.backup.BackupFixtures;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.cluster.StoredRows;
@@ -49,8 +50,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Builds, repairs and undrops of an aggregate view. */
+/** Builds, repairs, undrops and restores of an aggregate view. */
 class AggregateViewMaintenanceTest {
+    private static final String TABLE_NAME = Cargo.KEYSPACE + ".cargo";
     private static final int PARTITION_COUNT = 16;
     private static final int LEG_COUNT = 600;
     private static final long ROW_COUNT = PARTITION_COUNT * LEG_COUNT;
@@ -158,17 +160,47 @@ class AggregateViewMaintenanceTest {
         createView();
         writeRows(PARTITION_COUNT, List.of(Cargo.createInsert(0, 0, 1, BigInteger.ONE, 3)));
         changeSchema(schema -> Removals.retainRemovedTables(
-                schema,
-                schema.withTables(schema.tables().stream()
-                        .filter(table -> !table.keyspace().equals(Cargo.KEYSPACE))
-                        .toList()),
-                Removal.UNKNOWN_TIME_MILLIS));
+                schema, schema.withTables(listOtherTables(schema)), Removal.UNKNOWN_TIME_MILLIS));
         cluster.runFor(Duration.ofSeconds(5));
 
-        String name = Cargo.KEYSPACE + ".cargo";
-        callDatabase(database -> new Undrop(database, CommandOrigin.INTERNAL).undropTable(name, name));
+        callDatabase(database -> new Undrop(database, CommandOrigin.INTERNAL).undropTable(TABLE_NAME, TABLE_NAME));
 
         assertConvergence();
+    }
+
+    @Test
+    void undropOfATruncationFillsTheSuccessorsView() {
+        createView();
+        changeSchema(schema -> {
+            Table successor = Cargo.createTable(schema.nextTableId());
+            List<Table> tables = new ArrayList<>(listOtherTables(schema));
+            tables.addAll(List.of(successor, Cargo.createView(successor.id() + 1, successor.id())));
+            return Removals.retainRemovedTables(schema, schema.withTables(tables), Removal.UNKNOWN_TIME_MILLIS);
+        });
+        cluster.waitUntilHealthy();
+        assertThat(countRows(cluster.waitFor(startRead(true)))).isZero();
+
+        callDatabase(database -> new Undrop(database, CommandOrigin.INTERNAL).undropTable(TABLE_NAME, TABLE_NAME));
+
+        assertConvergence();
+    }
+
+    @Test
+    void restoreBuildsItFromTheRowsOfTheBackup() {
+        createView();
+        BackupFixtures.completeJob(cluster, JobKind.BACKUP, BackupFixtures.WHOLE_BACKUP);
+        writeRows(PARTITION_COUNT, List.of(Cargo.createInsert(0, 0, 1, BigInteger.ONE, 0)));
+        changeSchema(schema -> schema.withContent(List.of(), List.of()));
+
+        BackupFixtures.completeJob(cluster, JobKind.RESTORE, BackupFixtures.WHOLE_BACKUP);
+
+        assertConvergence();
+    }
+
+    private static List<Table> listOtherTables(Schema schema) {
+        return schema.tables().stream()
+                .filter(table -> !table.keyspace().equals(Cargo.KEYSPACE))
+                .toList();
     }
 
     /** Leaves a replica whose rows match its digests, as a defect of apply would. */
