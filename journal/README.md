@@ -114,6 +114,7 @@ describes today's.
 
 - [Admission control](design/admission-control.md)
 - [Admission by cost](design/admission-by-cost.md)
+- [Writes at three and ten times the peak](design/overload-goodput.md)
 - [Admission at the range](design/local-admission.md)
 - [Measurements of overload](design/overload-measurements.md)
 - [Backpressure and priorities for clients](design/client-backpressure.md)
@@ -160,6 +161,7 @@ describes today's.
 - [Pacing turns and syncs by the load](design/pacing-by-load.md)
 - [Applying entries on the event loop](design/inline-apply.md)
 - [Encoded frames, and view work on the loop](design/encoded-frames.md)
+- [Requests, feeds and pages: what shortening their paths gained](design/requests-feeds-pages.md)
 - [Sending one witness its entries late](design/deferred-witnesses.md)
 - [One RPC layer](design/rpc-layer.md)
 - [Feeds and metadata at 300 nodes](design/scaling.md)
