@@ -13,8 +13,8 @@ refused for 15 and 39 s. In the simulation, with eight ranges, base reads succee
 
 Without writes at the death, or with one range, plain view reads resumed within 10 s in all 27 simulated runs; in one, two `SERIAL` reads failed after 11 s. `FencedReadTest` has one range.
 
-**Fix.** The timeouts grow in case all sources are slow. A source whose last proof calls the range leaderless is not slow, so they no longer grow there. A feed passes the three replicas that cannot serve in about 4 s.
+**Fix.** The timeouts grow in case all sources are slow. A source whose last proof calls the range leaderless is not slow, so they no longer grow there. In eight simulated seeds, the last failed `SERIAL` read came at most 0.8 s after the return, against 13 and 23 s in four of them before.
 
 **Not chosen.** A replica could reject its feeds while it has no leader. But without any survivor, lagging views would then stop catching up, which matters to a cluster with a long `max_staleness`.
 
-**Test.** `FencedViewResumptionTest.viewReadsResumeWithBaseReads`.
+**Test.** `FencedViewResumptionTest.viewReadsResumeWithBaseReads`. Other changes soon made its one seed pass without the fix, so it runs eight.

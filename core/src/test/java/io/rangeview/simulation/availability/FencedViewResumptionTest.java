@@ -15,8 +15,9 @@ import io.rangeview.simulation.model.Shipments;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Eight ranges with five replicas. Two nodes stop, a third dies during writes, and the first two return. */
 final class FencedViewResumptionTest {
@@ -24,15 +25,16 @@ final class FencedViewResumptionTest {
     private static final int WRITE_COUNT = 200;
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(2);
 
-    private final ShipmentCluster cluster = new ShipmentCluster(
-            1,
-            new ClusterIdentity(new UUID(0, 1), "scripted", 8, 1, 5, ReplicaLayout.FIVE_REPLICAS),
-            NodeOptions.DEFAULT,
-            ShipmentCluster.LARGE_LOG_OPTIONS);
-    private final Machine coordinator = findReplica(cluster, 0, 1);
+    private ShipmentCluster cluster;
+    private Machine coordinator;
 
-    @BeforeEach
-    void failThreeNodesAndRestartTwo() {
+    private void failThreeNodesAndRestartTwo(long seed) {
+        cluster = new ShipmentCluster(
+                seed,
+                new ClusterIdentity(new UUID(0, 1), "scripted", 8, 1, 5, ReplicaLayout.FIVE_REPLICAS),
+                NodeOptions.DEFAULT,
+                ShipmentCluster.LARGE_LOG_OPTIONS);
+        coordinator = findReplica(cluster, 0, 1);
         List<Machine> stoppedMachines = List.of(findReplica(cluster, 0, 2), findReplica(cluster, 0, 0));
         Machine deadMachine = findReplica(cluster, 0, 4);
         cluster.createView(DRIVER_VIEW);
@@ -49,9 +51,11 @@ final class FencedViewResumptionTest {
         stoppedMachines.forEach(Machine::start);
     }
 
-    /** {@link FencedReadTest} reads its view after the same 10 s of simulated time. */
-    @Test
-    void viewReadsResumeWithBaseReads() {
+    /** {@link FencedReadTest} reads its view after the same 10 s of simulated time. The seed decides which replicas can serve. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void viewReadsResumeWithBaseReads(long seed) {
+        failThreeNodesAndRestartTwo(seed);
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(listFailedReads(cluster, coordinator, Shipments.TABLE))
@@ -64,6 +68,7 @@ final class FencedViewResumptionTest {
 
     @Test
     void viewReadsResumeWithoutTheDeadNode() {
+        failThreeNodesAndRestartTwo(1);
         cluster.runFor(Duration.ofMinutes(1));
 
         assertThat(listFailedReads(cluster, coordinator, DRIVER_VIEW)).isEmpty();
