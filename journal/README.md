@@ -133,7 +133,7 @@ describes today's.
 - [A miscompiled key with compact object headers](design/compact-header-miscompilation.md)
 - [Encoded state and rows in apply](design/encoded-apply.md)
 - [Apply on encoded rows](design/row-image.md)
-- [Digests of token slices](design/slice-digests.md)
+- [The sole survivor's audit, and digests of token slices](design/slice-digests.md)
 - [How a node's threads share two CPUs](design/cpu-sharing.md)
 - [The cost of a hot row, and of pages in protocol version 5](design/hot-rows-and-pages.md)
 - [Less inlining by default](design/compiler-inlining.md)
@@ -187,6 +187,7 @@ describes today's.
 - [Fault testing on real processes](design/chaos.md)
 - [Runs of the fault tests](design/fault-test-runs.md)
 - [An independent check of the rules for two failures](design/two-failure-checks.md)
+- [What clients see of two failures, and which checks enforce the rules](design/two-failure-rules.md)
 - [Runs of 30 minutes, and Cassandra under a memory limit](design/long-runs.md)
 - [Faults on separate machines](design/real-machine-faults.md)
 - [Weakened checks outside the simulation](design/weakened-checks-on-processes.md)

@@ -19,6 +19,7 @@ The verdicts come from reading. Tests that only follow a signature, add cases or
 ## As strict, or about replaced behaviour
 
 - `ClusterSimulationTest`: `replacementLogsKeepEveryPromise` failed because no random seed reached its state. All seeds still run with all checks, and a directed run must reach the state. As strict, though only 5 s of random faults precede that run's recovery.
+  A second review agreed, but found that `scripts/simulate` could neither replay that run nor ever start so. Every fourth seed of both scenarios now does, so the test's directed run has seed 3 instead of 0.
 - `RevocationTest` and `OutdatedMetadataRecoveryTest` accept a suspended role for a dropped one. That is version 8's promise, and the tests of merging run on version 7.
 - `ConnectorIT`, `ClusterHintsTest`, `SelectClauseTest`, `ConditionalWriteTest`, `ValueSample` and `SimulatedStore` are as strict or stricter.
 - Deleted with their mechanisms: the shedding of clients (`NodeReturnTest`, `ClientSheddingTest`), writes that give way to reads (`ConcurrencyLimiterTest`), and pacing by cluster size (`TurnPacerTest`).

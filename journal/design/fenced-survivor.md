@@ -76,7 +76,7 @@ On real processes under checked load, one run each, without a violation:
 | Nine nodes; one dies while a rack is stopped, and the rack returns | 1 of 2,828 view reads and 1 of 2,827 base reads failed. 32% of the writes did, until `confirm-disks` |
 | SIGTERM | The exit took 0.6 to 1.1 s; 3.0 s just after a death, and 5.1 s for a rack on four saturated cores |
 
-The cost of the two syncs in turn was not measured.
+The two syncs in turn [cost about 1 ms](two-failure-rules.md#two-syncs-in-turn).
 
 ## What still waits
 
