@@ -7,7 +7,7 @@ import java.util.List;
  * How a store gets rid of its damaged blocks.
  *
  * @param lostKeys the intervals in which rows may be missing afterwards
- * @param writes deletes those, and stores the rows again that are known to be newer than the damage
+ * @param writes deletes those, and stores the rows again that the damaged blocks cannot have replaced
  */
 public record RowSalvage(List<KeyRange> lostKeys, WriteSet writes) {
     public boolean losesKeys(KeyRange keys) {

@@ -148,7 +148,11 @@ public final class AioBlockReader implements BlockReader {
 
     private void runQueuedTasks() {
         for (Runnable task = queuedTasks.poll(); task != null; task = queuedTasks.poll()) {
-            task.run();
+            try {
+                task.run();
+            } catch (RuntimeException exception) {
+                LOGGER.error("A task that queues reads has failed", exception);
+            }
         }
     }
 

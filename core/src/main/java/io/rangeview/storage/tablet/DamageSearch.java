@@ -1,5 +1,6 @@
 package io.rangeview.storage.tablet;
 
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.Family;
@@ -9,17 +10,18 @@ import io.rangeview.storage.WriteSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
- * Plans the {@link RowSalvage} of some extents of a pinned set. A damaged block may have changed any key of its interval, so no older layer
- * counts there. The range deletion hides that block from all reads and merges.
+ * Plans the {@link RowSalvage} of some extents of a pinned set. A range deletion hides each damaged block from all reads and merges. The rows
+ * of its interval are written again if a newer layer has them, or if the extent's filter proves that the block did not.
  */
 final class DamageSearch {
     /** A block of a small run can span most of the store, which is then better copied. */
     private static final long MAX_WRITE_BYTES = 16 << 20;
 
-    /** A part of one tablet, of which only the newest {@code layerCount} runs and extents are readable. */
-    private record Damage(Tablet tablet, KeyRange keys, int layerCount) {}
+    /** A part of one tablet, in which {@code extent} is unreadable below {@code layerCount} newer runs and extents. */
+    private record Damage(Tablet tablet, KeyRange keys, Extent extent, int layerCount) {}
 
     private final TabletSet set;
     private final List<String> extentNames;
@@ -39,14 +41,14 @@ final class DamageSearch {
         for (int index = 0; index < set.getRuns().size(); index++) {
             Run run = set.getRuns().get(index);
             for (Segment segment : run.segments()) {
-                addRunDamage(run, index, listDamagedKeys(segment));
+                addRunDamage(run, index, segment);
             }
         }
         for (Tablet tablet : set.getTablets()) {
             int layerCount = set.listUnmergedRuns(tablet).size();
             for (Segment segment : tablet.listExtents().toList()) {
                 for (KeyRange keys : listDamagedKeys(segment)) {
-                    damages.add(new Damage(tablet, keys, layerCount));
+                    damages.add(new Damage(tablet, keys, segment.extent(), layerCount));
                 }
                 layerCount++;
             }
@@ -56,15 +58,16 @@ final class DamageSearch {
         WriteSet writes = new WriteSet();
         lostKeys.forEach(keys -> writes.deleteRange(Family.ROWS, keys.start(), keys.end()));
         // Where two damages overlap, the rows of the older one would meet the newer one.
-        boolean fits = damages.stream().allMatch(damage -> tryCopyNewerRows(damage, writes));
+        boolean fits = damages.stream()
+                .allMatch(damage -> tryCopyUnchangedRows(damage, writes) && tryCopyNewerRows(damage, writes));
         return fits && !lostKeys.isEmpty() ? Optional.of(new RowSalvage(lostKeys, writes)) : Optional.empty();
     }
 
-    private void addRunDamage(Run run, int runIndex, List<KeyRange> damagedKeys) {
-        for (KeyRange keys : damagedKeys) {
+    private void addRunDamage(Run run, int runIndex, Segment segment) {
+        for (KeyRange keys : listDamagedKeys(segment)) {
             for (Tablet tablet : set.listTablets(keys)) {
                 if (!tablet.includesRun(run)) {
-                    damages.add(new Damage(tablet, keys.intersect(tablet.keys()), runIndex));
+                    damages.add(new Damage(tablet, keys.intersect(tablet.keys()), segment.extent(), runIndex));
                 }
             }
         }
@@ -76,6 +79,25 @@ final class DamageSearch {
                 : List.of();
     }
 
+    private boolean tryCopyUnchangedRows(Damage damage, WriteSet writes) {
+        Extent damagedExtent = damage.extent();
+        if (!damagedExtent.hasIndex()) {
+            return true;
+        }
+        var scan = new Scan(damage.keys().start(), damage.keys().end(), false, true);
+        LayeredCursor records = set.openUnmergedRecords(damage.tablet(), scan, (segment, part) -> {
+            var cursor = new ExtentCursor(segment.extent(), part);
+            return segment.extent().equals(damagedExtent) ? cursor.skipAllRecords() : cursor;
+        });
+        damage.tablet().addExtentsTo(records);
+        return tryCopyRows(
+                records,
+                key -> !damagedExtent
+                        .getIndex()
+                        .mayContainHash(BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength())),
+                writes);
+    }
+
     private boolean tryCopyNewerRows(Damage damage, WriteSet writes) {
         var scan = new Scan(damage.keys().start(), damage.keys().end(), false, true);
         var records = new LayeredCursor(scan, LayeredCursor.CursorOpener.STREAMING);
@@ -85,8 +107,12 @@ final class DamageSearch {
                 .listExtents()
                 .limit(Math.max(0, damage.layerCount() - runs.size()))
                 .forEachOrdered(records::addExtent);
+        return tryCopyRows(records, _ -> true, writes);
+    }
+
+    private static boolean tryCopyRows(LayeredCursor records, Predicate<ByteSlice> isCurrent, WriteSet writes) {
         while (writes.getByteCount() <= MAX_WRITE_BYTES && records.next()) {
-            if (!records.isDeletion()) {
+            if (!records.isDeletion() && isCurrent.test(records.getKey())) {
                 writes.put(Family.ROWS, records.getKey(), records.getValue());
             }
         }

@@ -107,6 +107,28 @@ final class TabletFaultTest {
     }
 
     @Test
+    void aSalvageOfARunKeepsMostRowsOfTheDamagedInterval() {
+        ExtentLocation location = fixture.tier
+                .getSet()
+                .getRuns()
+                .getFirst()
+                .segments()
+                .getFirst()
+                .extent()
+                .getLocation();
+        copyPage(getMainLocation(0), 0, location, 0);
+
+        RowSalvage salvage =
+                fixture.tier.planSalvage(List.of(location.getName())).orElseThrow();
+        fixture.writeCheckpoint(salvage.writes());
+
+        assertThat(keys.stream().filter(key -> salvage.lostKeys().getFirst().contains(key)))
+                .hasSizeGreaterThan(200);
+        assertThat(fixture.model.getRecords(Family.ROWS)).hasSizeBetween(ROW_COUNT - 40, ROW_COUNT - 1);
+        fixture.assertLatestRecords();
+    }
+
+    @Test
     void aFileCheckFindsADamagedIndexThatIsInMemory() {
         fixture.tier
                 .listFileChecks()

@@ -16,6 +16,7 @@ import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.io.SimulatedBlockDirectory;
 import io.rangeview.storage.io.SimulatedBlockDirectory.Operation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,42 @@ final class TabletMergerTest {
         overwriteRows(1);
         fixture.restartAfterPowerLoss();
         fixture.assertLatestRecords();
+    }
+
+    @Test
+    void aMergeAdoptsNoSegmentWithDeletedRows() {
+        fixture.writeInBulk(IntStream.range(0, 2000));
+        WriteSet deletion = new WriteSet();
+        deletion.deleteRange(Family.ROWS, encodeKey(500), encodeKey(1000));
+        fixture.writeCheckpoint(deletion);
+
+        fixture.runTasks(Integer.MAX_VALUE);
+
+        assertThat(fixture.tier.getSet().getRuns()).isEmpty();
+        fixture.assertLatestRecords();
+    }
+
+    @Test
+    void smallChangesFormAFewDeltaExtents() {
+        var sparse = new TabletFixture(1, new TabletOptions(4096, 1 << 20, 4096, 128 << 10, 4 << 20, 64 << 10));
+        sparse.writeRows(IntStream.range(0, 4000));
+        List<Integer> deltaCounts = new ArrayList<>();
+
+        for (int round = 0; round < 15; round++) {
+            WriteSet writes = new WriteSet();
+            sparse.random
+                    .ints(60, 0, 4000)
+                    .forEach(id -> writes.put(Family.ROWS, encodeKey(id), sparse.drawBytes(200)));
+            sparse.random.ints(10, 0, 4000).forEach(id -> writes.delete(Family.ROWS, encodeKey(id)));
+            sparse.writeCheckpoint(writes);
+            sparse.runTasks(Integer.MAX_VALUE);
+            sparse.restartAfterPowerLoss();
+            sparse.assertLatestRecords();
+            deltaCounts.add(
+                    sparse.tier.getSet().getTablets().getFirst().deltas().size());
+        }
+
+        assertThat(deltaCounts).startsWith(1, 2, 3, 4, 1, 2, 3, 4).allMatch(count -> count >= 1 && count <= 4);
     }
 
     @Test

@@ -78,7 +78,11 @@ public record StoreRecovery(Path dataDirectory) {
                 viewSalvage.createEmptyStore();
             }
 
-            tabletSalvage.removeDamagedBlocks(true);
+            // A sole node keeps the damaged store, because no peer has the rows that the salvage deletes.
+            if (Files.exists(dataDirectory.resolve(BASE_DIRECTORY).resolve(DAMAGED_FILE))
+                    && memberPosition.get().memberCount() > 1) {
+                tabletSalvage.removeDamagedBlocks(true);
+            }
             Path temporaryDirectory = dataDirectory.resolve("salvage");
             deleteTemporaryDirectory(temporaryDirectory);
             if (Files.exists(dataDirectory.resolve(BASE_DIRECTORY).resolve(DAMAGED_FILE))) {
