@@ -133,6 +133,7 @@ describes today's.
 - [A miscompiled key with compact object headers](design/compact-header-miscompilation.md)
 - [Encoded state and rows in apply](design/encoded-apply.md)
 - [Apply on encoded rows](design/row-image.md)
+- [Shortening the path of a write through apply](design/apply-path.md)
 - [The sole survivor's audit, and digests of token slices](design/slice-digests.md)
 - [How a node's threads share two CPUs](design/cpu-sharing.md)
 - [The cost of a hot row, and of pages in protocol version 5](design/hot-rows-and-pages.md)
