@@ -19,6 +19,7 @@ final class KernelThreads {
     static final int CURRENT_THREAD_ID = 0;
 
     private static final int SCHED_OTHER = 0;
+    private static final int SCHED_BATCH = 3;
     private static final int SCHED_IDLE = 5;
     private static final int PRIO_PROCESS = 0;
 
@@ -26,6 +27,7 @@ final class KernelThreads {
     private static final Map<String, Long> SCHED_SETATTR_NUMBERS = Map.of("amd64", 314L, "aarch64", 274L);
 
     private static final long SCHED_ATTR_BYTES = 48;
+    private static final long SCHED_POLICY_OFFSET = 4;
     private static final long SCHED_RUNTIME_OFFSET = 24;
 
     /** Linked at their first use, which is only on Linux. */
@@ -69,8 +71,11 @@ final class KernelThreads {
         }
     }
 
-    /** Requests a time slice for the calling thread, and returns whether the call succeeded. Linux before 6.12 ignores the value. */
-    static boolean setTimeSlice(long sliceNanos) {
+    /**
+     * Requests a time slice for the calling thread, which Linux before 6.12 ignores, and {@code SCHED_BATCH} or {@code SCHED_OTHER}. A thread with any
+     * other policy keeps that. Returns whether the call succeeded.
+     */
+    static boolean setScheduling(long sliceNanos, boolean isBatch) {
         Long callNumber = SCHED_SETATTR_NUMBERS.get(System.getProperty("os.arch"));
         if (callNumber == null) {
             return false;
@@ -82,6 +87,10 @@ final class KernelThreads {
             MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
             if ((int) syscall.invokeExact(callNumber + 1, threadId, attributes, SCHED_ATTR_BYTES, 0L) != 0) {
                 return false;
+            }
+            int policy = attributes.get(JAVA_INT, SCHED_POLICY_OFFSET);
+            if (policy == SCHED_OTHER || policy == SCHED_BATCH) {
+                attributes.set(JAVA_INT, SCHED_POLICY_OFFSET, isBatch ? SCHED_BATCH : SCHED_OTHER);
             }
             attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos);
             return (int) syscall.invokeExact(callNumber.longValue(), threadId, attributes, 0L, 0L) == 0;

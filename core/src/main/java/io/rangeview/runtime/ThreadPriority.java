@@ -9,22 +9,30 @@ import org.slf4j.LoggerFactory;
 /**
  * The scheduling priority of a thread. The JVM ignores {@link Thread#setPriority} on Linux. See journal/design/thread-priorities.md.
  *
- * <p>The time slices are short, because a thread of any priority may finish its slice before a waking one gets the CPU.
+ * <p>The time slices are short, because a thread of any priority may finish its slice before a waking one gets the CPU. Workers and background
+ * threads use {@code SCHED_BATCH}, so their wake-ups preempt no event loop, which would lose its CPU until the kernel's next tick. See
+ * journal/design/threads-of-a-node.md.
  */
 public enum ThreadPriority {
     /** The event loops and the log writer, which every request passes several times. */
-    HIGHEST(0, 100),
+    HIGHEST(0, 100, false),
+
     /** Work that a request waits for. It weighs two fifths of an event loop. */
-    FOREGROUND(4, 200),
+    FOREGROUND(4, 200, false),
+
+    /** As {@link #FOREGROUND}, for threads that mostly compute, and so would keep the CPU that they take. */
+    WORKER(4, 200, true),
 
     /** Flushes, compactions, builds and scrubs. It weighs a sixth of foreground work, so it never starves entirely. */
-    BACKGROUND(12, 100);
+    BACKGROUND(12, 100, true);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
     private final int niceIncrement;
     private final int sliceMicros;
+    private final boolean isBatch;
 
-    ThreadPriority(int niceIncrement, int sliceMicros) {
+    ThreadPriority(int niceIncrement, int sliceMicros, boolean isBatch) {
+        this.isBatch = isBatch;
         this.sliceMicros = sliceMicros;
         this.niceIncrement = niceIncrement;
     }
@@ -62,7 +70,7 @@ public enum ThreadPriority {
         try {
             MethodHandle nice = OperatingSystem.findFunction("nice", ValueLayout.JAVA_INT);
             int niceValue = (int) nice.invokeExact(niceIncrement);
-            boolean isSliceSet = KernelThreads.setTimeSlice(TimeUnit.MICROSECONDS.toNanos(sliceMicros));
+            boolean isSliceSet = KernelThreads.setScheduling(TimeUnit.MICROSECONDS.toNanos(sliceMicros), isBatch);
             LOGGER.debug(
                     "Thread {} has the nice value {} and {} time slice",
                     Thread.currentThread().getName(),

@@ -17,6 +17,10 @@ import org.junit.jupiter.api.condition.OS;
         architectures = {"amd64", "aarch64"})
 class ThreadPriorityTest {
     private static final Path SCHEDULER_STATE = Path.of("/proc/thread-self/sched");
+    private static final int NICE_FIELD = 19;
+    private static final int POLICY_FIELD = 41;
+    private static final int SCHED_OTHER = 0;
+    private static final int SCHED_BATCH = 3;
 
     @Test
     void raisesABackgroundThreadOnlyDuringAForegroundAction() throws Exception {
@@ -51,9 +55,31 @@ class ThreadPriorityTest {
         assertThat(state.get()).containsPattern("se\\.slice +: +200000\n");
     }
 
-    /** Reads field 19 of the thread's {@code stat} file, whose field 2 is its name in parentheses. */
+    @Test
+    void givesWorkersTheBatchPolicyAndTakesItFromTheirChildren() throws Exception {
+        FutureTask<Integer> childPolicy = new FutureTask<>(() -> {
+            ThreadPriority.FOREGROUND.applyToCurrentThread();
+            return readStatField(POLICY_FIELD);
+        });
+        FutureTask<Integer> workerPolicy = new FutureTask<>(() -> {
+            ThreadPriority.WORKER.applyToCurrentThread();
+            Thread.ofPlatform().start(childPolicy);
+            return readStatField(POLICY_FIELD);
+        });
+
+        Thread.ofPlatform().start(workerPolicy);
+
+        assertThat(workerPolicy.get()).isEqualTo(SCHED_BATCH);
+        assertThat(childPolicy.get()).isEqualTo(SCHED_OTHER);
+    }
+
     private static int readNiceValue() throws IOException {
+        return readStatField(NICE_FIELD);
+    }
+
+    /** Reads a field of the thread's {@code stat} file, whose field 2 is its name in parentheses. */
+    private static int readStatField(int fieldNumber) throws IOException {
         String fields = Files.readString(Path.of("/proc/thread-self/stat"));
-        return Integer.parseInt(fields.substring(fields.lastIndexOf(')')).split(" ", -1)[17]);
+        return Integer.parseInt(fields.substring(fields.lastIndexOf(')')).split(" ", -1)[fieldNumber - 2]);
     }
 }

@@ -26,20 +26,23 @@ final class InlineBudget {
 
     private static final double UTILIZATION_SPAN = 0.2;
 
+    /** An unpaced loop looks busy at any load, because its turns shrink. While they are this short, it has time for all work. */
+    private static final double SHORT_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+    private static final double LONG_TURN_NANOS = 2 * SHORT_TURN_NANOS;
+
     private InlineBudget() {}
 
     /** @param cpuCount the CPUs for the loop and its workers */
-    static long computeBudgetNanos(Urgency urgency, double utilization, double cpuCount) {
+    static long computeBudgetNanos(Urgency urgency, double utilization, double meanTurnNanos, double cpuCount) {
         if (cpuCount < MIN_CPUS_WITH_WORKERS) {
             return LONG_BUDGET_NANOS;
         }
-        return urgency == Urgency.HIGH
-                ? scaleBudget(LONG_BUDGET_NANOS, utilization, MAX_URGENT_UTILIZATION)
-                : scaleBudget(SHORT_BUDGET_NANOS, utilization, MAX_OTHER_UTILIZATION);
-    }
-
-    private static long scaleBudget(long budgetNanos, double utilization, double maxUtilization) {
-        return (long)
-                (budgetNanos * Ramp.computeFraction(utilization, maxUtilization, maxUtilization - UTILIZATION_SPAN));
+        boolean isUrgent = urgency == Urgency.HIGH;
+        double maxUtilization = isUrgent ? MAX_URGENT_UTILIZATION : MAX_OTHER_UTILIZATION;
+        double fraction = Math.max(
+                Ramp.computeFraction(utilization, maxUtilization, maxUtilization - UTILIZATION_SPAN),
+                Ramp.computeFraction(meanTurnNanos, LONG_TURN_NANOS, SHORT_TURN_NANOS));
+        return (long) (fraction * (isUrgent ? LONG_BUDGET_NANOS : SHORT_BUDGET_NANOS));
     }
 }

@@ -123,7 +123,8 @@ public final class NettyEventLoop implements EventLoop {
 
     @Override
     public long getInlineBudgetNanos(Urgency urgency) {
-        return InlineBudget.computeBudgetNanos(urgency, getUtilization(), cpuCount);
+        return InlineBudget.computeBudgetNanos(
+                urgency, getUtilization(), utilizationMeter.getMeanTurnNanos(), cpuCount);
     }
 
     @Override

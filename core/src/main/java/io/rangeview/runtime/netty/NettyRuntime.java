@@ -56,7 +56,7 @@ public final class NettyRuntime {
                     "foreground" + loopIndex,
                     MAX_FOREGROUND_THREADS_PER_SHARD * shardsPerLoop,
                     cpuCount,
-                    ThreadPriority.FOREGROUND,
+                    ThreadPriority.WORKER,
                     loop,
                     failStop);
             ThreadWorkerPool background = new ThreadWorkerPool(

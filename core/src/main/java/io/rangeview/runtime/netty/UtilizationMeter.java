@@ -9,20 +9,26 @@ final class UtilizationMeter {
 
     private long windowStartNanos;
     private long busyNanos;
+    private long turnCount;
+    private double meanTurnNanos;
     private volatile double utilization;
 
     UtilizationMeter(long nowNanos) {
         windowStartNanos = nowNanos;
     }
 
-    /** Counts work that ended at {@code nowNanos}. */
+    /** Counts a turn that ended at {@code nowNanos}. */
     void recordWork(long durationNanos, long nowNanos) {
         busyNanos += durationNanos;
+        turnCount++;
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
             double previous = utilization;
             double sample = Math.min(1, (double) busyNanos / elapsedNanos);
-            utilization = previous + (sample - previous) * Math.min(1, elapsedNanos / SMOOTHING_NANOS);
+            double weight = Math.min(1, elapsedNanos / SMOOTHING_NANOS);
+            utilization = previous + (sample - previous) * weight;
+            meanTurnNanos += ((double) busyNanos / turnCount - meanTurnNanos) * weight;
+            turnCount = 0;
             windowStartNanos = nowNanos;
             busyNanos = 0;
         }
@@ -30,5 +36,10 @@ final class UtilizationMeter {
 
     double getUtilization() {
         return utilization;
+    }
+
+    /** Only for the recording thread. */
+    double getMeanTurnNanos() {
+        return meanTurnNanos;
     }
 }

@@ -19,7 +19,14 @@ class InlineBudgetTest {
     })
     void shrinksAsTheLoopFillsUpUnlessTheWorkersShareItsCpu(
             Urgency urgency, double utilization, double cpuCount, long expectedMicros) {
-        assertThat(InlineBudget.computeBudgetNanos(urgency, utilization, cpuCount))
+        assertThat(InlineBudget.computeBudgetNanos(urgency, utilization, 1_000_000, cpuCount))
+                .isCloseTo(expectedMicros * 1000, within(1L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"250, 500", "375, 250", "500, 0"})
+    void remainsOnABusyLoopWhileItsTurnsAreShort(long turnMicros, long expectedMicros) {
+        assertThat(InlineBudget.computeBudgetNanos(Urgency.LOW, 0.8, turnMicros * 1000.0, 2))
                 .isCloseTo(expectedMicros * 1000, within(1L));
     }
 }

@@ -15,6 +15,7 @@ class UtilizationMeterTest {
             meter.recordWork(600_000, MILLISECONDS.toNanos(millis));
         }
         assertThat(meter.getUtilization()).isCloseTo(0.6, within(0.01));
+        assertThat(meter.getMeanTurnNanos()).isCloseTo(600_000, within(1000.0));
 
         meter.recordWork(0, MILLISECONDS.toNanos(3000));
         assertThat(meter.getUtilization()).isZero();
