@@ -120,7 +120,7 @@ The new build opened 0.5.0's data, and was healthy after 5 s. No run of 0.5.0 fo
 
 ## Two suspected regressions
 
-Neither is explained. Both appeared within a minute of the load.
+Both appeared within a minute of the load. The first is [explained now](../bugs/paging/stall-after-two-view-flushes.md), and the second may have the same cause.
 
 1. **Nodes of one core stall at a rate that 0.5.0 holds.** They exceeded the limits in three of three runs, worst on the uncontended host, and refused writes with over a third of their CPU time idle on average.
    The higher median is the [known price](pacing-by-load.md#decision) of full pacing on one CPU, but a p99 of half a second is not.

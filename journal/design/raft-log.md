@@ -94,3 +94,18 @@ from the literature and was not reproduced here.
 
 `SimulatedLogDirectory` now drops the unsynced bytes at a failed sync. With that model the existing crash test failed, and
 it passes with the rewrite.
+
+## Direct writes
+
+The sync had become the largest single cost of replication: 7 of 34 µs a write at 30,000 writes/s, and 45 of 350 at 4,000. Each frame took a write of zeros for its last page, its own write, `fdatasync`, and often a seal.
+A C loop repeated those calls, with 1.5 ms between syncs, and alternated the methods every 20 syncs on a busy machine. Cells are CPU µs and latency in µs, in two runs each:
+
+| Method | Frames of 3 KB | 30 KB |
+| --- | --- | --- |
+| Through the page cache, as in 0.5.0 | 191, 1,087; 185, 897 | 193, 823; 186, 781 |
+| **One direct write, and `fdatasync`** | 125, 846; 123, 739 | 128, 749; 130, 705 |
+| One direct write with `O_DSYNC` | 128, 825; 126, 811 | 125, 723; 126, 666 |
+
+That saves a third, not the fifth measured above, which had left out the two small writes. `BlockWriter` rewrites the last partial block, as the page cache did, so the format is unchanged. A file system without direct I/O gets the same whole blocks.
+A direct seal would cost almost a sync, so it is written only after 20 ms without a frame. A process that is killed within that time leaves its last frame unsealed, as a busy one always did.
+What remains is three requests to the disk: the data, the inode, whose time ext4 without a journal writes at each sync, and the flush of the disk's cache.

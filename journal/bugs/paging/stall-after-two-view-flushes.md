@@ -19,4 +19,4 @@ Each shard had such a timer, so two shards could flush twice in a row. That may 
 The interval counts from the store's last flush of any cause, and only shard 0 has it.
 
 **A failed attempt.** The number of concurrent narrowings doubles every 250 ms. 7957758e let it grow only while each narrowing is slow. The stall remained (p99 808 and 1,392 ms), so that is removed again.
-A build still flushes every 3 s, so the write buffers keep this weakness. The resident store narrows no snapshot after an ordinary checkpoint; beside the first failing run, its worst second at that time had a p99 of 82 ms.
+The fix has a simulated test, but the failing run was not repeated with it, because the resident store then replaced the write buffers. That store seldom narrows a snapshot after an ordinary checkpoint; beside the first failing run, its worst second at that time had a p99 of 82 ms.
