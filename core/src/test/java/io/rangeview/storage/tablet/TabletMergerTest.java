@@ -103,10 +103,10 @@ final class TabletMergerTest {
         sparse.writeRows(IntStream.range(0, 4000));
         List<Integer> deltaCounts = new ArrayList<>();
 
-        for (int round = 0; round < 15; round++) {
+        for (int round = 0; round < 8; round++) {
             WriteSet writes = new WriteSet();
             sparse.random
-                    .ints(60, 0, 4000)
+                    .ints(round == 0 ? 800 : 30, 0, 4000)
                     .forEach(id -> writes.put(Family.ROWS, encodeKey(id), sparse.drawBytes(200)));
             sparse.random.ints(10, 0, 4000).forEach(id -> writes.delete(Family.ROWS, encodeKey(id)));
             sparse.writeCheckpoint(writes);
@@ -117,7 +117,8 @@ final class TabletMergerTest {
                     sparse.tier.getSet().getTablets().getFirst().deltas().size());
         }
 
-        assertThat(deltaCounts).startsWith(1, 2, 3, 4, 1, 2, 3, 4).allMatch(count -> count >= 1 && count <= 4);
+        // The large first one stays.
+        assertThat(deltaCounts).containsExactly(1, 2, 3, 4, 2, 3, 4, 2);
     }
 
     @Test
