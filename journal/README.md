@@ -100,6 +100,7 @@ describes today's.
 - [Blob files](design/blob-files.md)
 - [Queued reads of blocks](design/block-reads.md)
 - [The disk tier below the memory layer](design/disk-tiers.md)
+- [Loading rows while their entries replicate](design/row-loads.md)
 - [Tablets: rows outside RocksDB](design/tablets.md)
 - [Disk reservations](design/disk-reservations.md)
 - [Equal large cells share a record](design/shared-large-cells.md)

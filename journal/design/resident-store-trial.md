@@ -68,7 +68,7 @@ At `1g`, after three minutes of that load, two resident nodes had peaked at 1,01
 
 ### 3. Repair misses damage in RocksDB's block cache, with either layer
 
-This also happens with the default layer and in 0.5.0. It is open.
+This also happens with the default layer and in 0.5.0. It is [fixed](../bugs/drift/repair-misses-cached-damage.md).
 
 1. Create `k.t (p int, c int, g int, v blob, PRIMARY KEY (p, c))`, and a view of all columns with the key `(g, c, p)`, on three nodes with `--ranges 4 --fault-injection`.
 2. Insert 12,000 rows with `p = c / 100` and `g = c % 40`. `v` has 200 random bytes, and 3,000 in every tenth row.
