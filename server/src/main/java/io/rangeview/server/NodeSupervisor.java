@@ -43,7 +43,7 @@ public final class NodeSupervisor {
     private final FeatureVersions featureVersions;
     private final CompletableFuture<StopReason> externalStop = new CompletableFuture<>();
 
-    /** Nothing may reference an earlier instance, which holds the write buffers and caches of a whole node. */
+    /** Nothing may reference an earlier instance, which holds the pages of both stores. */
     private volatile @Nullable NodeInstance currentInstance;
 
     public NodeSupervisor(NodeConfiguration configuration) {
@@ -117,6 +117,7 @@ public final class NodeSupervisor {
         long restartDelaySeconds = 0;
         Set<RangeBounds> salvagedRanges = new HashSet<>();
         while (true) {
+            releasePreviousInstance();
             long startNanos = System.nanoTime();
             new StartReserve(directory.getPath()).releaseFileIfNeeded();
             NodeInstance instance = new NodeInstance(configuration, identity, directory, featureVersions);
@@ -171,6 +172,14 @@ public final class NodeSupervisor {
                 Path target = directory.setDataAside(detail);
                 LOGGER.warn("Moved the untrusted data to {}; joining the cluster as an empty node", target);
             }
+        }
+    }
+
+    /** Only the garbage collector frees the native pages of closed stores, and the next instance needs that memory. */
+    private void releasePreviousInstance() {
+        if (currentInstance != null) {
+            currentInstance = null;
+            System.gc();
         }
     }
 
