@@ -210,7 +210,7 @@ public final class RemovalMonitor {
 
     private Map<Integer, Long> measureTables(List<Table> tables) {
         if (!tables.stream().map(Table::id).allMatch(retainedBytesByTableId::containsKey)) {
-            environment.baseStore().flush(); // The estimate omits the write buffer.
+            environment.baseStore().flush(); // The estimate omits the unflushed writes.
         }
         return tables.stream().collect(Collectors.toUnmodifiableMap(Table::id, this::estimateBytes));
     }

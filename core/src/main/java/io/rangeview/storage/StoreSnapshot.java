@@ -38,7 +38,7 @@ public interface StoreSnapshot extends StoreReader, AutoCloseable {
         };
     }
 
-    /** Returns whether the snapshot holds a write buffer that the store no longer needs. Never blocks. */
+    /** Returns whether the snapshot holds flushed writes in memory that the store no longer needs. Never blocks. */
     default boolean pinsObsoleteMemory() {
         return false;
     }

@@ -1,7 +1,7 @@
 package io.rangeview.storage;
 
 /**
- * The base ranges of a node. They share the write buffer and the flushes, but a large range has files of its own. So the guarantee of
+ * The base ranges of a node. They share the pages and the flushes, but a large range has files of its own. So the guarantee of
  * {@link Store} holds for each range: a crash can rewind two ranges to different writes.
  */
 public interface Stores extends Store {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Periodic snapshots of the base store, in which a retained view snapshot finds the referenced values that were replaced since. Its
- * rows would otherwise be derived again, possibly under a key of another page. A snapshot is closed when the store retires its
- * write buffer. {@link ShortLivedValues} has the values that lived only between two snapshots. One per shard; only the shard's loop calls {@link #updateSnapshots}.
+ * rows would otherwise be derived again, possibly under a key of another page. A snapshot is closed once it pins
+ * obsolete memory. {@link ShortLivedValues} has the values that lived only between two snapshots. One per shard; only the shard's loop calls {@link #updateSnapshots}.
  */
 public final class ReplacedValues {
 

@@ -32,7 +32,7 @@ final class BlobCollector {
     private final BlobRelocator relocator;
     private final CollectionPolicy policy = new CollectionPolicy();
 
-    /** Sealed files by number, which are rewritten once no write buffer refers to them. */
+    /** Sealed files by number, which are rewritten once no unflushed write refers to them. */
     private final Map<Integer, BlobFile> selectedFiles = new HashMap<>();
 
     private volatile long liveBytes;
@@ -100,7 +100,7 @@ final class BlobCollector {
         // The newest of them gets its references from a flush that may still be running.
         index.waitUntilDurable();
         long countedFlushCount = index.getFlushCount();
-        // The references to the file of a bulk write may still be in a write buffer.
+        // The references to the file of a bulk write may still be unflushed.
         countedFiles.removeIf(file -> file.sharing().getFirstFlushNumber() > countedFlushCount);
         ReferenceCount count = countReferences();
         List<FileUsage> liveUsages = countedFiles.stream()

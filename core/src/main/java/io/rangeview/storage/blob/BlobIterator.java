@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over references, and reads a value from its blob file only when the caller asks for it. */
 final class BlobIterator implements StoreIterator {
-    /** Limits the values from a write buffer among the cells that are read ahead. */
+    /** Limits the unflushed values among the cells that are read ahead. */
     private static final int MAX_LOOKAHEAD_BYTES = 256 << 10;
 
     private final StoreIterator references;

@@ -30,7 +30,7 @@ record BlobReference(Kind kind, int fileNumber, int offset, int length, int chec
         }
     }
 
-    /** Returns null if {@code storedValue} is the cell itself, as in a write buffer and in store format 1. */
+    /** Returns null if {@code storedValue} is the cell itself, as in an unflushed write and in store format 1. */
     static @Nullable BlobReference decode(byte[] storedValue) {
         return readFrom(new ByteReader(storedValue));
     }

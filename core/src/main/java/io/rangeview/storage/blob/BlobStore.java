@@ -124,7 +124,7 @@ public final class BlobStore implements AutoCloseable {
         return database.getDirectory();
     }
 
-    /** Prepares {@code writes} for a write buffer. Never waits for the disk. */
+    /** Prepares {@code writes} for the memory layer. Never waits for the disk. */
     public DeduplicatedWrites deduplicateWrites(WriteSet writes) {
         return new DeduplicatedWrites(writes, files);
     }

@@ -13,7 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes large cells to a blob file of their own, past the write buffer, which then gets only their references. The flush of those is not
+ * Writes large cells to a blob file of their own, past the memory layer, which then gets only their references. The flush of those is not
  * known until the end, so it pins the files whose records it shares. One thread uses it at a time.
  */
 public final class BulkCellWriter implements AutoCloseable {

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Writes on their way to a write buffer. Large cells that a blob file already holds enter it as references, so that it fills
- * more slowly. The constructor hashes the values, and {@link #createWriteSet} is cheap enough to run under the buffer's lock.
+ * Writes on their way to the memory layer. Large cells that a blob file already holds enter it as references, so that it fills
+ * more slowly. The constructor hashes the values, and {@link #createWriteSet} is cheap enough to run within a batch.
  */
 public final class DeduplicatedWrites {
     private final WriteSet writes;
@@ -27,7 +27,7 @@ public final class DeduplicatedWrites {
         }
     }
 
-    /** Returns the writes for the buffer that call {@code flushNumber} of {@link BlobStore#writeDurably} will flush. */
+    /** Returns the writes that call {@code flushNumber} of {@link BlobStore#writeDurably} will flush. */
     public WriteSet createWriteSet(long flushNumber) {
         if (duplicates.isEmpty()) {
             return writes;

@@ -146,7 +146,7 @@ final class IncomingDirectory implements IncomingFiles {
 
     @Override
     public void writeRecords(WriteSet writes) {
-        // No write buffer sorts these, and each change log record that is out of order rewrites a whole pack.
+        // No memory layer sorts these, and each change log record that is out of order rewrites a whole pack.
         writes.sortPuts();
         EnumSet<Family> largeCells = EnumSet.of(Family.LARGE_CELLS);
         requireNonNull(store)

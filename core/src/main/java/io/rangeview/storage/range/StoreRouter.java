@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files below one write buffer: the shared store, and a {@link DedicatedStore} for each large range. Thread-safe.
+ * The files below one memory layer: the shared store, and a {@link DedicatedStore} for each large range. Thread-safe.
  *
  * <pre>
  * shared    -> dedicated  a {@link RangeExtraction} has copied the range, or the files of another node are installed

@@ -56,7 +56,7 @@ final class SnapshotReceiver {
     /** A transfer that did not fit is repeated without more space only after this multiple of its duration. */
     private static final int PROBE_DELAY_FACTOR = 4;
 
-    /** The check of copied files reads what was just written, and uses neither the network nor the write buffer. */
+    /** The check of copied files reads what was just written, and uses neither the network nor a flush. */
     private static final int CHECKED_BYTES_PER_COST_BYTE = 4;
 
     /** A pin lasts for minutes, so a restore that ends sooner than this sends none. */

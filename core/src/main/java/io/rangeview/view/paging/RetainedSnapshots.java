@@ -56,7 +56,7 @@ public final class RetainedSnapshots {
     /** Those whose next page has been answered, oldest first. Only a repeated request for that page can need them. */
     private final SequencedSet<SnapshotId> supersededIds = new LinkedHashSet<>();
 
-    /** The snapshots that the last sweep found to pin a retired write buffer, and whose narrowing has not started. */
+    /** The snapshots that the last sweep found to pin obsolete memory, and whose narrowing has not started. */
     private final Queue<RetainedSnapshot> narrowingQueue = new ArrayDeque<>();
 
     private int runningNarrowingCount;
@@ -235,7 +235,7 @@ public final class RetainedSnapshots {
         narrowingQueue.clear();
         for (RetainedSnapshot retained : List.copyOf(snapshotsById.values())) {
             long idleNanos = runtime.getNowNanos() - retained.lastUseNanos;
-            // A reclaimed snapshot has returned its budget, but still references its write buffers.
+            // A reclaimed snapshot has returned its budget, but still references its records.
             if (idleNanos >= retained.idleTimeoutNanos || retained.snapshot.isClosed()) {
                 releaseSnapshot(retained.id);
             } else if (idleNanos >= retained.supersedeTimeoutNanos && !supersededIds.contains(retained.id)) {

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * (invariant I9). A task counts as finished only once it is flushed.
  *
  * <p>Any flush of the store completes a checkpoint, so the shard asks for one only if none has followed it in time. Each flush
- * adds files to compact, and a fast copy fills the write buffer sooner anyway.
+ * adds files to compact, and a fast copy fills a flush period sooner anyway.
  */
 final class BuildCheckpointer {
     private static final long BUILD_FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
