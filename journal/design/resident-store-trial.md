@@ -10,7 +10,7 @@ two shards and two loops.
 
 ### 1. Old versions of compressed rows exhaust the heap
 
-A node exits with `OutOfMemoryError: Java heap space` if compressible cached rows are deleted during one long base read. This is open.
+A node exits with `OutOfMemoryError: Java heap space` if compressible cached rows are deleted during one long base read. This is [fixed](../bugs/memory/old-versions-exhaust-heap.md).
 
 ```sh
 export RANGEVIEW_MEMORY_LAYER=resident RANGEVIEW_HOST=127.0.152.1

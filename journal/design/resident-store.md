@@ -7,7 +7,7 @@ beyond it. A busy row had a copy in two of them, each flush had to update both c
 apply a write nor read a page without the risk of blocking. The aim was 11 and 15 µs, at no lower hit rate.
 
 **The aim is missed so far.** Pages and checkpoints are cheaper, and writes cost twice as much. Nodes in memory save about 5% of their CPU time, including
-the work that their loops can now do. It is off by default; `RANGEVIEW_MEMORY_LAYER=resident` turns it on, and no file changes.
+the work that their loops can now do. It was off by default at first, and [has since replaced the old layer](resident-store-default.md). No file changes.
 
 ## Design
 
