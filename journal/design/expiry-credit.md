@@ -32,3 +32,6 @@ were refused: the nodes removed 0.75 of the offered rows, against 0.10 in the fi
 
 On four cores of a machine that also ran another cluster, the share was 0.80: the nodes accepted 10,235 of 12,800 inserts/s. **The target of 0.9 is missed.** It needs cheaper writes or removals, because the peak is measured
 in 30 s without any removal.
+
+With the resident store, two runs on a mostly idle machine gave 1.00, at 9,900 and 11,500 inserts/s. Two on a busy one had measured a far higher peak, and gave 0.72 and 0.67 at 18,600 and 21,100. So the result depends on how warm the nodes are
+when the peak is measured. In the last run, the expiry steps took 10% of a node's CPU time before their store writes. The 20 reads a second took 16%, because each steps over all of its view partition's deleted rows in RocksDB again, and looking up the absent rows of inserts took 7%.

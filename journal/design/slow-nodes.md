@@ -69,3 +69,36 @@ Three nodes had one core each and 60% of their peak, and one returned after 60 s
 
 Before the change, the survivors' collectors rose from 1 to 19% of their CPU time, and the background threads took only 5%. The overload then sustained itself.
 The rising minimum was a wrong guess: writes failed from the first seconds on in either case, and on an idle machine neither build failed a request. It was not kept.
+
+## Beside a dead node
+
+With witnesses, a range whose only other live replica is slow now replaces the dead one at once. Waiting until the slow one is behind would not do, because refused writes keep it just short of that.
+
+Without witnesses, a leader ignored a follower that had confirmed nothing for 3 s, as a fault that no refusal cures. A slow follower confirms nothing until it reaches the dead node's last match, so it never did. It now counts.
+
+## Measurements
+
+Each figure is one run on a virtual machine of 32 cores, which ran two to four clusters at once on separate cores and one disk. The host took up to 8% of the CPU time.
+
+| Load and fault | Before | After |
+| --- | --- | --- |
+| Six nodes on 12 cores, 22,000 writes/s. One gets a third of the CPU time that it used: failed requests | 1,502, with the shared definition alone | **0** |
+| Then a repair and a build, against their control | 54 and 8 s; no control | 35 and 10 s, against 12 and 9 s |
+| 6,000 writes/s, and one node at 40%: both jobs, against their control | 34 s against 12; 0.18% failed | 35 s against 15; **0.00%** |
+| Six nodes on 12 cores, 36,000 writes/s. A rack is killed | | 249 requests fail, all within 4 s. Their errors were not recorded |
+| It returns after 25 s | | **No failure.** Write p99 of up to 305 ms in a second; healthy after about 45 s |
+| Three nodes with one core each, and one returns: writes against those of the outage | 0.75, on a busy machine | 0.997; 1,607 writes refused in the first 20 s |
+| Six nodes on four cores, one at a quarter, and another stops: writes from 15 s later on, against those beside two dead nodes | 0.97, on a busy machine | 1.00 |
+| The same: failed requests when the first node becomes slow | 649 | **0** |
+
+A healthy cluster took 189.8 µs of CPU time a write before the shared definition and 191.4 with it, side by side in one run. The later changes add a branch to each follower's task, and were not timed.
+
+## What remains
+
+- **A repair's time is not bounded by three times the control.** Both controls above were slow, because they shared the machine. On an idle one it took 3 s. A node with 0.25 cores needed 48 to 62 s for 500 MiB
+  with the apply yielding, and 62 s without, so that gain is within the noise. Its scans got a fifth of its quota, and the event loop, the collector and the compiler most of the rest. The job would have to end without that node, whose replicas
+  would then have to answer nothing until their scan.
+- **About 26,000 requests failed in the 10 s after the second node's stop,** most as `Overloaded`. Beside a killed node instead of the slow one, an earlier run had 519. The cause was not isolated; those cores also made the copies.
+- No real process had a slow disk or link, or a driver other than Java's. The simulation covers the former two.
+- Clients return to a recovered node all at once.
+- On a busy machine, writes still failed for 30 s of a return to survivors that were already saturated. `ReturnUnderLoadTest` has that case.

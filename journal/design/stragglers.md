@@ -82,3 +82,5 @@ Six nodes on 12 cores held 1,000,000 `projected` rows. Another cluster shared th
 
 The idle build waits for no budget. Its copy took 2.2 s on saturated cores, and the flushes and compactions 1.5 s more. The profile is flat: the scan has 26%, the event loop 25%, the write buffer 15%, flushes 12% and the JIT compiler 17%.
 One scan for all three slots would save at most 18%, so the target needs sorted files that bypass the write buffer.
+
+The rule that let jobs delay a slow node's clients has since been [replaced by moving those clients](slow-nodes.md).

@@ -20,3 +20,5 @@ which change did that was not established. My first guess, a lucky seed, was wro
 In one of those seeds, writes failed at the node's death instead. `writesSucceedAsABusyNodeDies` keeps that case.
 
 After an outage of 30 s, the return of a cold node still fails writes that the two others had carried without an error. `ReturnUnderLoadTest` has that case, a site's return and the write p99, and is expected to fail.
+
+One cause was found later: the returning node's views caught up from the nodes that served all clients. They now [wait for their own rack](../../design/slow-nodes.md#a-racks-return). Survivors without idle CPU time still refuse writes.
