@@ -74,6 +74,7 @@ class RollingUpgradeTest {
                         .isEqualTo(2);
                 assertThat(session.execute("SELECT id FROM k.t").all()).hasSize(8);
                 session.execute(CREATE_AGGREGATE_VIEW);
+                cluster.waitUntil(() -> !admin.listJobs().isEmpty());
                 cluster.waitUntil(() ->
                         admin.listJobs().stream().allMatch(job -> job.state().equals("DONE")));
                 assertThat(session.execute("SELECT total FROM k.totals").one().getLong(0))

@@ -8,6 +8,7 @@ import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.internal.InternalTables;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * Lets the writes of one range pay for their expiry. Each change of the expiry index by a client entitles the leader to remove more than one
@@ -43,13 +44,13 @@ final class ExpiryCredit {
             long index = stepIndexes.remove();
             if (index >= record.firstIndex()) {
                 EntryChanges step = record.getEntry(index);
-                rowCount -= Math.max(1, step.rowChanges().size() - countIndexChanges(step));
+                rowCount -= Math.max(1, countChanges(step, tableId -> !InternalTables.isInternal(tableId)));
             }
         }
         double factor = PUNCTUAL_FACTOR + Math.min(1, lagMicros / FULL_LAG_MICROS);
         for (EntryChanges entry : record.entries()) {
             if (entry.outcome() != null || entry.intentChanges() != null) {
-                rowCount += factor * countIndexChanges(entry);
+                rowCount += factor * countChanges(entry, InternalTables::isExpiryIndex);
             }
         }
         rowCount = Math.clamp(rowCount, 0, (lagMicros == 0 ? 1 : MAX_STEP_COUNT) * STEP_ROW_COUNT);
@@ -64,10 +65,10 @@ final class ExpiryCredit {
         stepIndexes.add(index);
     }
 
-    private static int countIndexChanges(EntryChanges entry) {
+    private static int countChanges(EntryChanges entry, IntPredicate tableIdFilter) {
         int count = 0;
         for (RowChange change : entry.rowChanges()) {
-            count += InternalTables.isExpiryIndex(RowKeys.getTableId(change.rowKey())) ? 1 : 0;
+            count += tableIdFilter.test(RowKeys.getTableId(change.rowKey())) ? 1 : 0;
         }
         return count;
     }
