@@ -41,7 +41,7 @@ The real placement on the resident store, with view writes and pages on the loop
 
 **The expected 10% of CPU time is missed: the budget saved nothing in these runs.** It shortened the median and the lag on one core. At 50,000 and 60,000 writes/s the one loop is full, and applied only 30 and 18% of the entries.
 At 4,000 it applied 99%, but with turns of 1 ms a worker wakes too rarely to matter. The bounds above suggest a tenth with short turns, which was not measured again.
-The last column saves 18% with a saturated loop, whose long turns are part of that. Two loops on two CPUs were not measured.
+The last column saves 18% with a saturated loop, whose long turns are part of that. Two loops on two CPUs, and the present budgets, are in [a later entry](threads-of-a-node.md).
 
 ## Loading rows at the append
 

@@ -109,3 +109,4 @@ A C loop repeated those calls, with 1.5 ms between syncs, and alternated the met
 That saves a third, not the fifth measured above, which had left out the two small writes. `BlockWriter` rewrites the last partial block, as the page cache did, so the format is unchanged. A file system without direct I/O gets the same whole blocks.
 A direct seal would cost almost a sync, so it is written only after 20 ms without a frame. A process that is killed within that time leaves its last frame unsealed, as a busy one always did.
 What remains is three requests to the disk: the data, the inode, whose time ext4 without a journal writes at each sync, and the flush of the disk's cache.
+Three nodes with this writer were killed together under load, and release 0.5.0 restarted on their logs with an exact final check (one run).
