@@ -30,12 +30,12 @@ So the rule costs about 1 ms on that disk. The median of each second's p99 was 2
 ## Sixteen outages
 
 Most scenarios have nine nodes of 512 MiB, and 200 writes, 50 base reads and 50 view reads a second, from a checking client that picks coordinators at random and times out after 2 s. "Java" is `bench` at 300 writes/s.
-They ran once each, on 687f4bbf or its next commit, on 14 cores that other work kept over 90% busy. No run had a violation. The earlier figures are from aa2b96b8, on mostly idle cores and before witnesses; 0.5.0 has none.
-Nine or more nodes now get witnesses, so three scenarios also ran without.
+They ran once each, on 687f4bbf or its next commit, on 14 cores that other work kept over 90% busy. No run had a violation. The earlier figures are from aa2b96b8, on mostly idle cores and before witnesses. Only one scenario ran on 0.5.0.
+Nine or more nodes now get witnesses, so three scenarios also ran without. Shares are those of the lasting state, without the requests in flight at a fault.
 
 | Failure | Failed writes, base reads, view reads | At aa2b96b8 |
 | --- | --- | --- |
-| Two of 12 nodes die | 0, 0, 0 | 3 to 15%, 3%, all |
+| Two of 12 nodes die | 11 writes in the first 1.2 s, and then 0, 0, 0 | 3 to 15%, 3%, all |
 | A node dies beside another's restart | 0, 0, 0 | |
 | The same without witnesses | **7.1%** if it dies as the other starts, 0, 0 | 8%, 7%, all |
 | A node dies while a rack is stopped, and the rack returns | **27%** until `confirm-disks`, 0, 0. View reads failed until 6 s after the rack's start | |
@@ -51,7 +51,7 @@ Nine or more nodes now get witnesses, so three scenarios also ran without.
 | 30 ms between racks, and a kill | 1 write | 3 writes |
 | A restart of all racks in turn, Java | 0 | 1 write |
 | A rack stops without closing its connections, Java | 27 requests within 3 s | 30 |
-| Six nodes restart into half of their peak, on six cores of their own | At 9,800 writes/s, **requests fail until 35 s** after the start, and 3,400 more at 77 s | At 10,800, until 43 s |
+| Six nodes restart into half of their peak, on six cores of their own | At 9,800 writes/s, **requests fail until 35 s** after the start, and 3,400 more at 77 s, whose cause was not found | At 10,800, until 43 s. 0.5.0 on such cores: at 8,800, until 31 s |
 | 15 minutes at 500 writes/s | No error; 430 MiB resident in the middle third, and 431 in the last | 413 and 415 MiB |
 
 ## The cluster simulation without each rule
@@ -64,6 +64,9 @@ Random faults seldom make a survivor wrong, so two scenarios do that, and `Survi
 | Witnesses keep what only a replacement has logged | `replacement_logs` | 7 of 8 | `SurvivorChecker` |
 | The audit of rows | `drifted_survivors` | 5 of 8 | `SurvivorChecker` |
 | The audit of later entries | `drifted_survivors` | 1 of 8 | `SurvivorChecker` |
+
+**Seven further rules were removed without a failure,** but with only two seeds each, one of them directed: a bare majority, a majority's reports, sending only synced entries, serving the log's end, no expiry proofs from a fenced survivor,
+no partial proofs for `SERIAL` reads, and the replacement's sync before an answer. So the cluster simulation is not shown to check those. The first four fail [Raft's own scenario](fenced-survivor.md#checks), and the others have directed tests.
 
 **A wrong guess.** The first `old_survivors` passed without its rule. Any fourth node reveals the old disk, and a restarted replica serves only if its store has applied its whole log. So the scenario has three nodes, and flushes before the copy.
 
