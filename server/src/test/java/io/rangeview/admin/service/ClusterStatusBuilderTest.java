@@ -14,6 +14,7 @@ import io.rangeview.cluster.NodeInfo;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.RemovedNode;
 import io.rangeview.cluster.ReplicaMove;
+import io.rangeview.flow.MaintenanceLimit;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.replication.QuorumStatus.WaitCause;
@@ -44,6 +45,21 @@ class ClusterStatusBuilderTest {
     void toleratesOneFailureOnlyWhileAllThreeReplicasCount() {
         assertThat(buildStatus().replication()).isEqualTo(new ClusterStatus.Replication(3, 0, 0, 1));
         reportQuorum(new QuorumStatus(1, true, List.of(3L), null, List.of()));
+        assertThat(buildStatus().replication().toleratedFailureCount()).isZero();
+    }
+
+    @Test
+    void slowNodeIsAHintUntilItsReplicaIsBehind() {
+        reportSlowNode(List.of());
+        assertThat(buildStatus().healthy()).isTrue();
+        assertThat(buildStatus().hints()).anyMatch(hint -> hint.startsWith("node 127.0.0.3 is much slower"));
+        assertThat(buildStatus().replication().toleratedFailureCount()).isOne();
+
+        reportSlowNode(List.of(1));
+        assertThat(buildStatus().problems())
+                .singleElement()
+                .asString()
+                .startsWith("node 127.0.0.3 is slow, and its replicas of ranges 1 count as failed");
         assertThat(buildStatus().replication().toleratedFailureCount()).isZero();
     }
 
@@ -470,5 +486,30 @@ class ClusterStatusBuilderTest {
                         Map.of(),
                         List.of(),
                         NodeStatus.MaintenanceState.UNKNOWN));
+    }
+
+    private void reportSlowNode(List<Integer> behindRanges) {
+        NodeStatus old = node.statuses.get(3L);
+        node.statuses.put(
+                3L,
+                new NodeStatus(
+                        old.nodeId(),
+                        1,
+                        old.replicas(),
+                        old.quorums(),
+                        old.views(),
+                        old.counters(),
+                        old.latencies(),
+                        old.partitions(),
+                        0,
+                        0,
+                        old.clock(),
+                        true,
+                        old.process(),
+                        List.of(),
+                        false,
+                        Map.of(),
+                        List.of(),
+                        new NodeStatus.MaintenanceState(0, 0, MaintenanceLimit.NONE, true, 0, behindRanges)));
     }
 }
