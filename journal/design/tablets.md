@@ -101,6 +101,9 @@ Rows with * had a profiler attached. The first four preceded the default memory 
 The last pair shared a disk that moved about 1 GB/s, and probably measured that. Only a third of its view reads hit, against over 80% in earlier runs, and tablets refused 3,053 requests.
 **All targets are missed:** 50,000 writes/s, 190 µs, 14 KB and the p99. `small` on three nodes of one core took 333 to 372 µs [with fewer rows](row-loads.md#result), against a target of 170.
 
+A later build, with cheaper loops and a log with direct I/O, ran once on six exclusive cores of a busy machine, without a cgroup, which tablets hardly need. Three nodes with 700,000 `projected` rows peaked at **27,000 writes/s and 190 µs,**
+with 17 KB read and 9 written, and a write p99 of 115 ms. The next window, with a profiler, had 20,600 and 238 µs. RocksDB was not run beside it. The collector took 16%, and followers that read their entries from the log again took 3%.
+
 Where the six nodes spent their CPU time at 24,000 writes/s, in percent:
 
 | | RocksDB | Tablets |
