@@ -41,6 +41,41 @@ An earlier row beyond a limit counts in a separate total, which makes the reads 
 
 `buckets` are refused. They would have to depend only on the base range, and the coordinator would have to add equal keys.
 
+## On the event loop
+
+The partial rows that a write reads depend on its old row, so a table with such a view first went to the workers. `PartialRowPredictor` now lists them in a second round, from the old and the written value of each key column and the possible seconds.
+**Its own gain was not measured.** On a machine with a load average above 100, the worker path took 159 µs a write with a totals view, beside 166 without one.
+
+## Measurements
+
+An otherwise idle 32-core EPYC, with [`measure`](aggregate-views/measure), at 308ece62. Every answer was checked, except that nothing read the view by depot and status, and none was wrong.
+
+**One depot of 10 million rows in 8 groups** ([`HotDepot`](aggregate-views/HotDepot.java)), on six nodes of three cores with 256 ranges, so a read adds 2,048 rows. Each write moves a row between those groups. A phase lasts 8 s, and has 1,600 reads.
+The client wrote its driver's debug log, which may have limited the peaks and added to the latencies. That log also hid the build times.
+
+| | Run 1 | Run 2 | Rows with a TTL of a day |
+| --- | --- | --- | --- |
+| Peak without the view, writes/s | 100,097 | 97,450 | 97,809 |
+| Peak with it | **89,519** | **91,827** | **83,009** |
+| Read at half of that peak: p50, p99 in ms | 3.6, 10.2 | 3.5, 9.4 | 3.9, 16.0 |
+| At `SERIAL` | 11.0, **26.9** | 11.0, **29.5** | 13.6, **37.0** |
+
+The target of a p99 of 20 ms is met, except at `SERIAL`. The hot depot takes 85 to 94% of the peak.
+
+**`nilo`,** on three clusters side by side, each of three nodes with two cores. The cores rotate between the three runs. The status is random text, so the last view has a group for each row.
+
+| µs of CPU time a write | At 24,000 writes/s | Closed loop, 4 s after a warm-up of 22 s | Its writes/s |
+| --- | --- | --- | --- |
+| No aggregate view | 177, 193, 183 | 143, 126, 117 | 37,485; 42,742; 45,774 |
+| Totals by depot | 182, 171, 172 | **190, 198, 161** | 25,624; 26,782; 30,200 |
+| Totals by depot and status | 189, 177, 177 | **357, 265, 326** | 16,113; 21,982; 16,409 |
+
+At the fixed rate the difference is within the noise. In a profile at about 12,000 writes/s, the code for partial rows had 3.5% of the samples, without their store writes and feeds.
+
+**In the closed loop the target of a quarter more is missed:** by depot it is 33 to 57% more, and by depot and status 110 to 180%. The cause is unknown, because that phase was not profiled. The warm-up was short, and the later phase of the same processes shows no such difference, so compilation may be a part of it.
+After 45 s of warm-up on the loaded machine, single closed loops took 9% more on the worker path, and with the prediction 35% more by depot and 25% by depot and status.
+So the next step is a profile of a warm closed loop, with and without the prediction. It declines a whole batch when a row repeats or a partial row is not resident, and large batches make both likely.
+
 ## What the tests found
 
 - The simulation: a read took the rows of a cleared segment, which are masked as empty records, for damage. It replaced an intact replica, and gave no wrong answer.
