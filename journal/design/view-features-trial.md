@@ -20,7 +20,7 @@ Another 60,000 rows move and expire beside them, and the counts must add up. Wit
 | Promise | Build | Check |
 | --- | --- | --- |
 | Exact rows, order and totals | A, B | 23,760 answers of 458 random views, 3,336 of them from runs beside the faults below |
-| One page counts each row once; pages return each row once; `max_staleness` and `SERIAL` | A, B | 8,554 reads of totals and 2,324 of nullable views, beside 29,441 logged batches, in three runs |
+| One page counts each row once; pages return each row once; `max_staleness` and `SERIAL` | A, B | 8,554 reads of totals and 2,326 of nullable views, beside 29,441 logged batches, in three runs. Ten further scans had the warning, which allows missing or repeated rows |
 | The same under faults | A, B | Two of those runs: kills of one, two and all nodes, pauses of 11 s, an empty disk, `remove-node`, rebuilds, new views and `ALTER`. Each final state was exact, and a dry-run repair found no drift |
 | An expiry counts at its second | A | 40 expiries, and 7,206 reads between two base reads. None was early. All `SERIAL` reads and all reads of the nullable view were exact. 12 other reads of totals lagged, by about 22 ms at most |
 | Paging while rows expire | B | 72 reads with pauses of 0.5 to 4 s, twice: 38 returned each row once, 10 had the warning, and 24 got `[EXPIRED_PAGE]`. In the timed run, none failed before 8 s |
