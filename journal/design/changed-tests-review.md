@@ -38,3 +38,56 @@ The tests of an entry between the two scans, and of the refusal of writes, fail 
 Reading found no outcome that depends on slices, none stored before version 8, and no path that changes a table's digest without its slices. A wrong guess: expiry of a missing row is not missed, because apply reports it as drift.
 
 **[Fixed later](../bugs/drift/sole-survivor-misses-refused-write.md):** if all unconfirmed entries are refused writes, the chain is unchanged and the survivor scans nothing, as in 0.5.0. It can then miss the write of defect 2.
+
+## From d568f192 to the resident store
+
+Another independent model reviewer read the diff of every existing test and checker from d568f192 to b9e17537, and `RandomView`.
+It did not read the three storage benchmarks or the recordings of version 8. Verdicts come from reading, unless they name a result. Added cases and changed signatures are not listed.
+
+| Weakened test | Change | Result |
+| --- | --- | --- |
+| `ScanCacheTest`, uniform reads | 23% fewer keys under the same bound | The former key count is restored, and **fails**: 1,574 hits, where over 2,000 are required |
+| `IntervalCacheTest`, short scans evict long ones | Not ported | Restored, and **fails** |
+| `RowCacheTest`, rows that fit only if nearly all are compressed | Deleted | Ported at half the size, and **fails**: 6,933 of 6,990 rows stay |
+| `RowCacheTest`, frequent rows stay; no needless compression | Deleted | Both are ported, and pass |
+| `MaintenanceBudgetTest`, the straggler test | Deleted with its rule, but its first assertion did not depend on that | That assertion is restored, and passes |
+| `SliceDigestTest` | A flush before the restart | Removed again, and it passes |
+| `BufferedStoreTest`, two tests of scans over deleted rows | Deleted, and nothing replaces the mechanism | **Not restored.** The known issue about deleted first rows has no test |
+| `RowCacheLoaderTest`: a load during flushes, a second load, the end at a full cache; `RowCacheTest`: growth, shrinking, bulk loads, old dictionaries | Deleted | **Not restored.** The resident store's tests cover a first load and borrowed pages, and its model test changes the capacity, but none asserts these cases |
+| `SliceDigestChecker` | Compares 32 bits of the stored record, and nothing if that is absent or behind the trimmed change log | **Stays weaker.** Only `SliceDigestTest` requires that it compares any slice |
+
+The three failures cost speed, not correctness, and are expected failures with one known issue.
+
+**Following an intended behaviour:** `ConcurrencyLimiterTest` (the queue depends on latency), `InlineBudgetTest` (new constants), `UnreplaceableReplicaTest` (one entry fewer, still an exact count),
+`NodeHealthTest` (a node of two is slow only if it is behind), `ViewFilterTest` (`GROUP BY` exists), `SliceCheckTest` and two cases of `SliceDigestTest` (the audit by reads),
+`RangeRecovery` (a witness has no rows to keep), `ResidentStoreTest` and `StoreOverRocksTest` (excerpts and large values are in pages), and `ResidentModelTest` (no attachments).
+The other deleted tests of `storage.buffer` covered internals that are gone.
+
+**As strict or stricter:**
+
+- `PacedSnapshotTest`'s expected failure still includes 50 ms, which fails by itself again, and a fix must now pass six latencies.
+- `FencedViewResumptionTest`, `FrameRowsTest`, `RetainedSnapshotMemoryTest`, `SpilledSnapshotTest`, `TabletFaultTest`, `DriftDetectorTest`, `DeltaCollectorTest`, `RangeStateTest`, `DigestingRange` and `ClusterSimulationTest`.
+- `TabletCrashTest` has half as many bulk overwrites, and as many bulk insertions instead, under the same checks.
+- `SimulatedStore` and `ResidentMirror` now lose in a crash what the real memory layer would. Their checkpoints no longer start by age.
+- `RandomView` also draws nullable clustering columns, and still draws views without any. `Ledger`'s permit view has a nullable key column, and `LedgerClients` also rejects a repeated lease.
+
+### The audit by slices
+
+Apply reads rows only through `RowBuffer`, also on the event loop and for partial rows, whose tables the audit includes. Key listings stay within one partition, except those of sweeps and of the exempt expiry index.
+That exception gives [a wrong total](../bugs/drift/aggregate-sweep-skips-lost-slice.md).
+
+### [Direct writes](raft-log.md#direct-writes) of the Raft log
+
+Reading found no loss of a synced entry: a rewritten block keeps its earlier bytes, so atomic sectors suffice, as with the page cache. The simulated disk does not use `BlockWriter`,
+so `DirectLogRecoveryTest` now recovers 60 copies of a real segment with random sectors of the next frame lost. It fails if the block's earlier bytes are not kept.
+Its second case fails without the seal at close, which `FileRaftLogTest` and `BlockWriterTest` did not notice.
+
+The deferred seal widens the time in which damage looks like a torn write. A probe copied a live segment, as a kill would leave it, and flipped a bit in the last synced entry:
+
+| Copy taken | Recovery dropped the entry without an error |
+| --- | --- |
+| 3 ms after the sync | 10 of 10 |
+| After 200 ms without a request | 0 of 10 |
+| After 200 ms with an empty sync request every 5 ms | 10 of 10 |
+
+So the 20 ms count from the last request, not from the last frame. A loss needs a kill and damage of that frame. The lower sync count should then reveal it, which the probe did not test.
