@@ -11,6 +11,8 @@ Six nodes with witnesses hold one range of `small` rows. `bench` sends uniform w
 | 500,000 (200 MB) | The same, with half the slice size | The same | 2,000 | 3 s | 0 | 8 s | 0 |
 | 2,800,000 (1.1 GB) | 82c770ae | The same | 2,000 | 5.5 s | 0 | 28 s | 0 |
 
+**The target of 5 GB was not measured.** Its one attempt hit the driver script's own timeout while loading, at 12.66 of 13 million rows. By then one replica had 262,144 slices, and two still had 65,536.
+
 The sizes assume 400 bytes a record. The survivor served within about a second each time. Writes then wait for the replacement, which is chosen after 2 s.
 In the third run the dead nodes returned, a replica and a witness were stopped, the leader was killed, and the two restarted: no read failed, and writes waited for the leader.
 
