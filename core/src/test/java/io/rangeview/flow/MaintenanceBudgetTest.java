@@ -266,6 +266,17 @@ final class MaintenanceBudgetTest {
         assertThat(releasedSizes).containsExactly(0L, MIB / 8, MIB / 2);
     }
 
+    @Test
+    void limitsTheRateUnderTheUsualDelaysAndLagOfASaturatedNode() {
+        workerDelayNanos = 60 * MILLISECOND;
+        localLagNanos = 300 * MILLISECOND;
+        recordClientRequests();
+        recordPeriodicLoad();
+        copyChunks(budget, REBUILD);
+
+        assertThat(measureBytesPerSecond(REBUILD)).isLessThan(2 * MIB);
+    }
+
     private void recordPeriodicLoad() {
         budget.recordLoad(workerDelayNanos + extraDelaySupplier.getAsLong(), localLagNanos, viewLagNanos);
         simulator.schedule(LoadDirectory.TICK_NANOS, this::recordPeriodicLoad);

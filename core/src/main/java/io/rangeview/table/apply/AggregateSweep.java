@@ -67,6 +67,7 @@ final class AggregateSweep {
 
     /** Deletes some of the partial rows that precede a restart of the sweep, and returns whether there were any. */
     private boolean deletePartialRows(int viewId, KeyRange keys) {
+        buffer.getReadPartitions().addTable(RowKeys.getTableId(keys.start()));
         List<byte[]> partialKeys = buffer.listKeys(keys, MAX_CHANGED_ROWS);
         for (byte[] key : partialKeys) {
             if (!isMemoryUsedUp()) {
@@ -81,6 +82,7 @@ final class AggregateSweep {
         int baseTableId = requireNonNull(aggregate.getView().view()).baseTableId();
         KeyRange keys =
                 state.getKeyspace().getRowKeys(baseTableId).withStart(RowKeys.replaceTableId(position, baseTableId));
+        buffer.getReadPartitions().addTable(baseTableId);
         List<byte[]> rowKeys = buffer.listKeys(keys, MAX_READ_ROWS + 1);
         for (int index = 0; index < rowKeys.size(); index++) {
             byte[] key = rowKeys.get(index);

@@ -18,6 +18,9 @@ public final class ReadPartitions {
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final long[] NO_PARTITIONS = {};
 
+    /** Token bits that stand for all of a table. A partition that has them is only audited more widely than it needs. */
+    private static final long WHOLE_TABLE_BITS = (1L << TOKEN_BIT_COUNT) - 1;
+
     /** Most batches have only this one. */
     private long lastPartition;
 
@@ -33,9 +36,21 @@ public final class ReadPartitions {
         return (partition << (Long.SIZE - TOKEN_BIT_COUNT)) ^ Long.MIN_VALUE;
     }
 
+    public static boolean isWholeTable(long partition) {
+        return (partition & WHOLE_TABLE_BITS) == WHOLE_TABLE_BITS;
+    }
+
+    /** Adds all partitions of a table, for an outcome that depends on which of them exist. */
+    public void addTable(int tableId) {
+        addPartition((long) tableId << TOKEN_BIT_COUNT | WHOLE_TABLE_BITS);
+    }
+
     /** Adds the partition of a record's key, or of the start of a key range. */
     public void addKey(byte[] key) {
-        long partition = (long) LONG_VIEW.get(key.length < Long.BYTES ? Arrays.copyOf(key, Long.BYTES) : key, 0);
+        addPartition((long) LONG_VIEW.get(key.length < Long.BYTES ? Arrays.copyOf(key, Long.BYTES) : key, 0));
+    }
+
+    private void addPartition(long partition) {
         if ((count > 0 && partition == lastPartition) || InternalTables.isExpiryIndex(getTableId(partition))) {
             return;
         }

@@ -147,7 +147,7 @@ final class SurvivorAudit {
             if (roundProgress.tableIds.contains(tableId)) {
                 return;
             }
-            if (digests.getSliceCount(tableId) == 0) {
+            if (digests.getSliceCount(tableId) == 0 || ReadPartitions.isWholeTable(partition)) {
                 wholeTableIds.add(tableId);
                 return;
             }

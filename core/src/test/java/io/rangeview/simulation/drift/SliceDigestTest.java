@@ -213,7 +213,6 @@ final class SliceDigestTest {
             });
         }
         cluster.runFor(Duration.ofSeconds(10));
-        survivor.getDisk().getBaseStore().flush();
         cluster.writeRows(leader, 10, 3, MANIFEST_BYTES);
         survivor.crash();
         survivor.start();

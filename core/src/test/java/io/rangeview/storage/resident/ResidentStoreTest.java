@@ -19,6 +19,7 @@ import io.rangeview.storage.StoreContract;
 import io.rangeview.storage.StoreModel;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -221,6 +222,44 @@ class ResidentStoreTest extends StoreContract {
     }
 
     @Test
+    @ExpectedFailure(message = "[resident rows]")
+    void keepsInsertedRowsThatFitOnlyIfNearlyAllAreCompressed() {
+        int rowCount = CAPACITY_BYTES * 4 / 3 / 400;
+        IntStream.range(0, rowCount).forEach(id -> replaceRow(id, createRow(id)));
+
+        assertThat(countResidentKeys(0, rowCount)).as("resident rows").isEqualTo(rowCount);
+    }
+
+    @Test
+    void keepsFrequentRowsAmongRowsThatAreWrittenOnce() {
+        var random = new SplittableRandom(1);
+        int frequentCount = 3000;
+        for (int step = 0; step < 100_000; step++) {
+            byte[] row = new byte[400];
+            random.nextBytes(row);
+            replaceRow(step % 5 == 0 ? frequentCount + step : random.nextInt(frequentCount), row);
+        }
+
+        assertThat(countResidentKeys(0, frequentCount)).as("frequent rows").isGreaterThan(frequentCount * 9L / 10);
+        assertThat(countResidentKeys(frequentCount, 60_000))
+                .as("rows written once")
+                .isZero();
+    }
+
+    @Test
+    void compressesNothingWhileTheRowsFitEasily() {
+        int rowCount = 2000;
+        for (int round = 0; round < 10; round++) {
+            var deletions = new WriteSet();
+            IntStream.range(0, rowCount).forEach(id -> deletions.delete(Family.ROWS, encodeKey(id)));
+            store.write(deletions);
+            IntStream.range(0, rowCount).forEach(id -> replaceRow(id, createRow(id)));
+        }
+
+        assertThat(store.getCacheUsage().usedBytes()).isGreaterThan(rowCount * 400L);
+    }
+
+    @Test
     void damagedCleanRowIsReadFromTheTierAndDamagedDirtyRowIsAnError() {
         writeRows(0, 1);
         store.flush();
@@ -382,6 +421,24 @@ class ResidentStoreTest extends StoreContract {
             writes.put(Family.ROWS, encodeKey(id), createRow(id));
         }
         store.write(writes);
+    }
+
+    /** Reads the row first, as apply does. */
+    private void replaceRow(int id, byte[] row) {
+        var _ = findRow(id);
+        var writes = new WriteSet();
+        writes.put(Family.ROWS, encodeKey(id), row);
+        store.write(writes);
+        runTasks();
+        if (id % 20 == 0) {
+            tickAfter(0);
+        }
+    }
+
+    private long countResidentKeys(int firstId, int endId) {
+        return IntStream.range(firstId, endId)
+                .filter(id -> findRow(id) == Lookup.FOUND)
+                .count();
     }
 
     private Lookup findRow(int id) {

@@ -8,6 +8,7 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,34 @@ class ScanCacheTest {
     @Test
     void fullCacheKeepsAdjacentIntervalsUnderUniformReads() {
         // With its key, slot and share of free space, a record takes 30% more than its value.
-        int keyCount = 3 * CAPACITY_BYTES / (VALUE_BYTES * 13 / 10);
+        assertHitsUnderUniformReads(3 * CAPACITY_BYTES / (VALUE_BYTES * 13 / 10));
+    }
+
+    @Test
+    @ExpectedFailure(message = "[cached scans]")
+    void servesAFifthOfUniformScansIfTheValuesAreThreeTimesItsCapacity() {
+        assertHitsUnderUniformReads(3 * CAPACITY_BYTES / VALUE_BYTES);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[whether the short scans are cached]")
+    void shortScansEvictTheRecordsOfLongScansFirst() {
+        writeAndFlush(0, 1400, new byte[1000]);
+        for (int start = 800; start < 1400; start += 200) {
+            isScanCached(start, start + 200, false);
+        }
+
+        for (int start = 0; start < 800; start += 20) {
+            isScanCached(start, start + 20, false);
+        }
+
+        assertThat(isScanCached(0, 800, false))
+                .as("whether the short scans are cached")
+                .isTrue();
+        assertThat(isScanCached(800, 1400, false)).isFalse();
+    }
+
+    private void assertHitsUnderUniformReads(int keyCount) {
         int scanCount = 10_000;
         writeAndFlush(0, keyCount, new byte[VALUE_BYTES]);
         var random = new SplittableRandom(1);
@@ -99,7 +127,7 @@ class ScanCacheTest {
         }
 
         // A third of the records fit. Admitting every scan would serve 7% of the scans whole.
-        assertThat(store.getCacheUsage().hitCount()).isGreaterThan(scanCount / 5);
+        assertThat(store.getCacheUsage().hitCount()).as("cached scans").isGreaterThan(scanCount / 5);
     }
 
     @Test
