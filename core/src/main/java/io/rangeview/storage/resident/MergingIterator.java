@@ -225,7 +225,7 @@ final class MergingIterator implements ResidentIterator {
     private void reportScan() {
         TierLoader loader = layers.getLoader();
         if (recordings == null) {
-            loader.recordScanHit();
+            loader.recordScanHit(scan);
             return;
         }
         long recordedCount = recordings.stream()

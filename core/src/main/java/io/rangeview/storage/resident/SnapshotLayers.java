@@ -87,6 +87,9 @@ final class SnapshotLayers {
                 && memory.getTree(family).getPolicy() != CachePolicy.NONE
                 && !state.isBypassed(family, keySlice);
         Outcome outcome = findRecord(family, keySlice, isCaching ? view : view.withoutCache(), value);
+        if (isCaching && outcome != Outcome.UNKNOWN) {
+            loader.recordPointHit(family);
+        }
         return switch (outcome) {
             case FOUND -> loader.takeValue(tier, family, key, value);
             case ABSENT -> null;

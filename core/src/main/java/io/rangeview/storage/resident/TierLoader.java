@@ -1,5 +1,7 @@
 package io.rangeview.storage.resident;
 
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Scan;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.storage.CacheUsage;
@@ -47,6 +49,10 @@ final class TierLoader {
     private final LongSupplier nanoClock;
     private final Evictor evictor;
     private final long initialCapacityBytes;
+
+    /** A store that is read by scans counts only those. A single row costs a fraction of a scan, and is seldom read twice. */
+    private final boolean countsPointReads;
+
     private final LongAdder hitCount = new LongAdder();
     private final LongAdder missCount = new LongAdder();
 
@@ -61,6 +67,7 @@ final class TierLoader {
         this.admissionPolicy = new ScanAdmissionPolicy(initialCapacityBytes);
         this.nanoClock = nanoClock;
         this.evictor = evictor;
+        this.countsPointReads = memory.getTree(Family.ROWS).getPolicy() == CachePolicy.BY_KEY;
     }
 
     /** See {@link io.rangeview.storage.ResidentAccess#findRecord}. {@code buffer} and {@code slice} are scratch space. */
@@ -177,8 +184,16 @@ final class TierLoader {
         });
     }
 
-    void recordScanHit() {
-        hitCount.increment();
+    void recordPointHit(Family family) {
+        if (family == Family.ROWS && countsPointReads) {
+            hitCount.increment();
+        }
+    }
+
+    void recordScanHit(Scan scan) {
+        if (isCounted(scan)) {
+            hitCount.increment();
+        }
     }
 
     /** Returns whether the scan's rows should be cached. */
@@ -247,14 +262,12 @@ final class TierLoader {
         }
     }
 
-    private void recordPointHit(Family family) {
-        if (family == Family.ROWS) {
-            hitCount.increment();
-        }
+    private boolean isCounted(Scan scan) {
+        return countsPointReads || !new KeyRange(scan.start(), scan.end()).isSingleKey();
     }
 
     private void recordRowReads(int rowCount, long startNanos) {
-        missCount.add(rowCount);
+        missCount.add(countsPointReads ? rowCount : 0);
         boolean isSlow = (nanoClock.getAsLong() - startNanos) / rowCount >= SLOW_READ_NANOS;
         double fraction = slowReadFraction;
         slowReadFraction = fraction + SMOOTHING_FACTOR * ((isSlow ? 1 : 0) - fraction);

@@ -1,5 +1,9 @@
 package io.rangeview.storage.resident;
 
+import static java.util.Objects.requireNonNull;
+import io.rangeview.storage.ResidentSnapshot;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.storage.Scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.codec.ByteWriter;
@@ -45,6 +49,33 @@ class ScanCacheTest {
             assertThat(snapshot.get(Family.ROWS, encodeKey(200))).isNull();
         }
         assertThat(tier.getReadCount()).isEqualTo(readCount);
+    }
+
+    @Test
+    void viewStoreCountsOnlyScans() {
+        writeAndFlush(0, 200, new byte[VALUE_BYTES]);
+
+        readKeyTwice(store, 1);
+        isScanCached(0, 100, false);
+        isScanCached(0, 100, false);
+        try (ResidentSnapshot snapshot = requireNonNull(store.openResidentAccess().tryOpenSnapshot());
+                StoreIterator row = snapshot.openResidentIterator(
+                        new Scan(encodeKey(1), KeyRange.getSuccessor(encodeKey(1)), false, false))) {
+            assertThat(row.next()).isTrue();
+        }
+
+        assertThat(store.getCacheUsage().missCount()).isEqualTo(1);
+        assertThat(store.getCacheUsage().hitCount()).isEqualTo(1);
+    }
+
+    @Test
+    void baseStoreCountsPointHitsAndMissesOfSnapshots() {
+        ResidentStore baseStore = openStore(new SimulatedTier(Runnable::run), true);
+
+        readKeyTwice(baseStore, 1);
+
+        assertThat(baseStore.getCacheUsage().missCount()).isEqualTo(1);
+        assertThat(baseStore.getCacheUsage().hitCount()).isEqualTo(1);
     }
 
     @Test
@@ -221,6 +252,12 @@ class ScanCacheTest {
                 assertThat(rows.getValueLength()).isPositive();
             }
             return rows.getDiskRecordCount();
+        }
+    }
+
+    private static void readKeyTwice(ResidentStore readStore, int id) {
+        try (StoreSnapshot snapshot = readStore.openCachingSnapshot()) {
+            assertThat(snapshot.get(Family.ROWS, encodeKey(id))).isEqualTo(snapshot.get(Family.ROWS, encodeKey(id)));
         }
     }
 
