@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>While the pool is under pressure, a full leaf compresses and evicts its own cold rows, so that leaves stay nearly full. It is split
  * only if it has none, or has replaced them all. The pages for that come from a CLOCK hand, which visits the leaves in key order, lowers their use counts, evicts the
  * unused records, and packs the rest to the left.
+ *
+ * <p>The hand evicts rows that are read by scans whatever their use. So it waits while packing leaves or evicting the rows of {@link
+ * LongScanRanges} frees pages.
  */
 final class Evictor {
     /** A row is compressed up to this use count. */
@@ -23,8 +26,8 @@ final class Evictor {
 
     private static final int MIN_COMPRESSED_BYTES = 64;
 
-    /** The hand moves slowly over rows that are read by scans, so a second one packs the leaves that splits have left half empty. */
-    private static final int PACKED_LEAVES_PER_STEP = 8;
+    /** Rows that are read by scans are evicted only if packing this many leaves frees no page. */
+    private static final int MAX_PACKED_LEAVES_PER_STEP = 32;
 
     private static final int MIN_STEPS_PER_GROWTH = 4;
 
@@ -38,7 +41,9 @@ final class Evictor {
     private final int pageBytes;
     private final ReentrantLock handLock = new ReentrantLock();
     private final LongAdder evictionCount = new LongAdder();
+    private final LongScanRanges longScanRanges;
     private volatile long lastEvictionFlushNumber = -1;
+    private volatile long lastLongScanEvictionFlushNumber = -1;
     private int handTreeIndex;
     private byte[] handKey = RecordFormat.NO_BYTES;
     private byte[] packingKey = RecordFormat.NO_BYTES;
@@ -50,6 +55,7 @@ final class Evictor {
         this.memory = memory;
         this.pool = memory.pool();
         this.pageBytes = pool.getPageBytes();
+        this.longScanRanges = new LongScanRanges(pool);
     }
 
     /**
@@ -74,8 +80,16 @@ final class Evictor {
     }
 
     /** Returns whether a row was evicted for lack of capacity in this flush period or the previous one. */
-    boolean hasEvictedLately() {
-        return lastEvictionFlushNumber >= memory.getState().period().flushNumber() - 1;
+    boolean hasEvictedLately(boolean includesLongScans) {
+        long flushNumber = Math.max(lastEvictionFlushNumber, includesLongScans ? lastLongScanEvictionFlushNumber : -1);
+        return flushNumber >= memory.getState().period().flushNumber() - 1;
+    }
+
+    /** Makes the rows in {@code keys} the first to be evicted, if the store is read by scans. */
+    void recordLongScan(KeyRange keys) {
+        if (memory.getTree(Family.ROWS).getPolicy() == CachePolicy.BY_SCAN) {
+            longScanRanges.addRange(keys);
+        }
     }
 
     /** Frees pages in proportion to {@code addedBytes}, if the pool is over its capacity. The caller holds no latch. */
@@ -261,7 +275,10 @@ final class Evictor {
         if (handLock.tryLock()) {
             try {
                 for (long step = 0; step < maxStepCount && pool.lacksReserve(); step++) {
-                    visitNextLeaf();
+                    LeafTree tree = memory.trees().get(handTreeIndex);
+                    if (tree.getPolicy() != CachePolicy.BY_SCAN || !(tryFreePageByPacking(tree) || tryEvictLongScan(tree))) {
+                        visitNextLeaf(tree);
+                    }
                 }
             } finally {
                 handLock.unlock();
@@ -269,8 +286,38 @@ final class Evictor {
         }
     }
 
-    private void visitNextLeaf() {
-        LeafTree tree = memory.trees().get(handTreeIndex);
+    /** Splits leave leaves half empty, and the hand is too slow to pack them all. */
+    private boolean tryFreePageByPacking(LeafTree tree) {
+        long mergeCount = tree.getMergeCount();
+        for (int count = 0; count < MAX_PACKED_LEAVES_PER_STEP && tree.getMergeCount() == mergeCount; count++) {
+            packingKey = Objects.requireNonNullElse(packLeaf(tree, packingKey), RecordFormat.NO_BYTES);
+        }
+        return tree.getMergeCount() != mergeCount;
+    }
+
+    private boolean tryEvictLongScan(LeafTree tree) {
+        KeyRange keys = longScanRanges.pollRange();
+        if (keys == null) {
+            return false;
+        }
+        lastLongScanEvictionFlushNumber = memory.getState().period().flushNumber();
+        var start = new ByteSlice(keys.start());
+        var end = new ByteSlice(keys.end());
+        tree.changeLeaves(keys, leaf -> {
+            StoreState state = memory.getState();
+            leaf.foldUseMask();
+            int startIndex = leaf.containsKey(start) ? leaf.findLowerBound(start) : 0;
+            int endIndex = leaf.containsKey(end) ? leaf.findLowerBound(end) : leaf.getRecordCount();
+            for (int index = endIndex - 1; index >= startIndex; index--) {
+                // Without its gap and its uses, a dirty record is dropped after its checkpoint.
+                leaf.setTag(index, Tags.withUseCount(leaf.getTag(index) & ~Tags.GAP, 0));
+                tryEvictRecord(tree, leaf, index, state);
+            }
+        });
+        return true;
+    }
+
+    private void visitNextLeaf(LeafTree tree) {
         Leaf leaf = tree.latchLeaf(new ByteSlice(handKey));
         StoreState state = memory.getState();
         leaf.foldUseMask();
@@ -278,7 +325,7 @@ final class Evictor {
         // A scan that misses one key reads the disk, so evicting only the unused rows would make their neighbours
         // worthless.
         int maxEvictedUseCount = tree.getPolicy() == CachePolicy.BY_SCAN ? Tags.MAX_USE_COUNT : 0;
-        int previousBytes = leaf.getUsedBytes();
+        
         for (int index = 0; index < leaf.getRecordCount(); index++) {
             long tag = leaf.getTag(index);
             int useCount = Tags.getUseCount(tag);
@@ -292,19 +339,17 @@ final class Evictor {
 
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
-        boolean packsOthers = tree.getPolicy() == CachePolicy.BY_SCAN && leaf.getUsedBytes() < previousBytes / 2;
+        
         leaf.unlatch();
         packLeaf(tree, lowKey);
-        for (int count = 0; count < PACKED_LEAVES_PER_STEP && packsOthers; count++) {
-            packingKey = Objects.requireNonNullElse(packLeaf(tree, packingKey), RecordFormat.NO_BYTES);
-        }
+        
         handKey = Objects.requireNonNullElse(highKey, RecordFormat.NO_BYTES);
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % memory.trees().size() : handTreeIndex;
     }
 
     /** Moves records of the leaf at {@code lowKey} to its left neighbour if that is not full, and returns the next boundary, if any. */
     private byte @Nullable [] packLeaf(LeafTree tree, byte[] lowKey) {
-        int targetBytes = tree.getPolicy() == CachePolicy.BY_KEY ? pageBytes * 31 / 32 : pageBytes * 15 / 16;
+        int targetBytes = pageBytes * 31 / 32;
         return tree.repackLeaves(lowKey, targetBytes - pageBytes * 5 / 32, targetBytes);
     }
 

@@ -1,5 +1,6 @@
 package io.rangeview.storage.resident;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
@@ -42,6 +43,7 @@ final class LeafTree {
     private final VersionLog versions;
     private final SlotHints hints;
     private final PageAllocator allocator;
+    private final AtomicLong mergeCount = new AtomicLong();
 
     LeafTree(
             Family family,
@@ -134,6 +136,11 @@ final class LeafTree {
 
     LeafDirectory getDirectory() {
         return directory;
+    }
+
+    /** Returns how many leaves {@link #repackLeaves} has removed. */
+    long getMergeCount() {
+        return mergeCount.get();
     }
 
     /** Returns whether such a record must be {@linkplain Tags#EXTERNAL external}. */
@@ -300,6 +307,7 @@ final class LeafTree {
         if (keepsRight) {
             right.unlatch();
         } else {
+            mergeCount.incrementAndGet();
             right.retire();
             right.freePage();
         }

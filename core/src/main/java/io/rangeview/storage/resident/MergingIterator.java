@@ -235,7 +235,7 @@ final class MergingIterator implements ResidentIterator {
         var miss = new ScanAdmissionPolicy.Miss(
                 scan.isReversed() ? scan.end() : scan.start(), recordCount, cachedRecordCount, byteCount);
         if (loader.recordScanMiss(miss) || mode == Mode.READ_AND_CACHE) {
-            recordings.forEach(recording -> loader.installInterval(layers.getTier(), recording, scan.isReversed()));
+            loader.installScan(layers.getTier(), miss, recordings, scan.isReversed());
         }
     }
 

@@ -200,7 +200,17 @@ final class TierLoader {
     boolean recordScanMiss(ScanAdmissionPolicy.Miss miss) {
         missCount.increment();
         // The used pages do not tell whether the cache is full: many hold unflushed writes, or are not packed yet.
-        return admissionPolicy.shouldAdmit(miss, evictor.hasEvictedLately() ? initialCapacityBytes : 0);
+        return admissionPolicy.shouldAdmit(miss, evictor.hasEvictedLately(miss.isLong()) ? initialCapacityBytes : 0);
+    }
+
+    /** Caches what the scan of {@code miss} has read. */
+    void installScan(TierSnapshot snapshot, ScanAdmissionPolicy.Miss miss, List<Recording> recordings, boolean isReversed) {
+        for (Recording recording : recordings) {
+            installInterval(snapshot, recording, isReversed);
+            if (miss.isLong()) {
+                evictor.recordLongScan(recording.keys());
+            }
+        }
     }
 
     void installInterval(TierSnapshot snapshot, Recording recording, boolean isReversed) {

@@ -1,5 +1,11 @@
 package io.rangeview.storage.resident;
 
+import static java.util.stream.Collectors.toCollection;
+import java.util.stream.IntStream;
+import java.util.Random;
+import java.util.Collections;
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import io.rangeview.storage.ResidentSnapshot;
 import io.rangeview.schema.KeyRange;
@@ -159,6 +165,41 @@ class ScanCacheTest {
 
         // A third of the records fit. Admitting every scan would serve 7% of the scans whole.
         assertThat(store.getCacheUsage().hitCount()).as("cached scans").isGreaterThan(scanCount / 5);
+    }
+
+    @Test
+    void shortScansDisplaceTheRowsOfLongScans() {
+        int shortKeyCount = 40 * PAGE_RECORD_COUNT;
+        int longRecordCount = 10 * PAGE_RECORD_COUNT;
+        int keyCount = shortKeyCount + 5 * longRecordCount;
+        writeAndFlush(0, keyCount, new byte[VALUE_BYTES]);
+        for (int start = shortKeyCount; start < keyCount; start += longRecordCount) {
+            isScanCached(start, start + longRecordCount, false);
+        }
+
+        for (int start = 0; start < shortKeyCount; start += PAGE_RECORD_COUNT) {
+            isScanCached(start, start + PAGE_RECORD_COUNT, false);
+            store.handleTick();
+        }
+
+        assertThat(isScanCached(0, shortKeyCount, false)).isTrue();
+    }
+
+    @Test
+    void packsLeavesBeforeItEvictsRows() {
+        int keyCount = CAPACITY_BYTES * 3 / 4 / VALUE_BYTES;
+        isScanCached(0, Integer.MAX_VALUE, false);
+        isScanCached(0, Integer.MAX_VALUE, false);
+        List<Integer> ids = IntStream.range(0, keyCount).boxed().collect(toCollection(ArrayList::new));
+        Collections.shuffle(ids, new Random(1));
+
+        // Random inserts leave the leaves two thirds full, so the rows fit only if those are packed.
+        for (int id : ids) {
+            writeAndFlush(id, id + 1, new byte[VALUE_BYTES]);
+            store.handleTick();
+        }
+
+        assertThat(isScanCached(0, keyCount, false)).isTrue();
     }
 
     @Test
