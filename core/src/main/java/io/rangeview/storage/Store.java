@@ -38,7 +38,7 @@ public interface Store extends StoreReader {
         return openSnapshot();
     }
 
-    /** As {@link #openCachingSnapshot}, but scans add nothing to the cache. */
+    /** As {@link #openCachingSnapshot}, but a scan adds at most its first row to the cache. */
     default StoreSnapshot openNonFillingSnapshot() {
         return openCachingSnapshot();
     }

@@ -276,7 +276,8 @@ final class Evictor {
             try {
                 for (long step = 0; step < maxStepCount && pool.lacksReserve(); step++) {
                     LeafTree tree = memory.trees().get(handTreeIndex);
-                    if (tree.getPolicy() != CachePolicy.BY_SCAN || !(tryFreePageByPacking(tree) || tryEvictLongScan(tree))) {
+                    if (tree.getPolicy() != CachePolicy.BY_SCAN
+                            || !(tryFreePageByPacking(tree) || tryEvictLongScan(tree))) {
                         visitNextLeaf(tree);
                     }
                 }
@@ -325,7 +326,7 @@ final class Evictor {
         // A scan that misses one key reads the disk, so evicting only the unused rows would make their neighbours
         // worthless.
         int maxEvictedUseCount = tree.getPolicy() == CachePolicy.BY_SCAN ? Tags.MAX_USE_COUNT : 0;
-        
+
         for (int index = 0; index < leaf.getRecordCount(); index++) {
             long tag = leaf.getTag(index);
             int useCount = Tags.getUseCount(tag);
@@ -339,10 +340,10 @@ final class Evictor {
 
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
-        
+
         leaf.unlatch();
         packLeaf(tree, lowKey);
-        
+
         handKey = Objects.requireNonNullElse(highKey, RecordFormat.NO_BYTES);
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % memory.trees().size() : handTreeIndex;
     }

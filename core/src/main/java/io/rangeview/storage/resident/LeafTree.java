@@ -1,10 +1,10 @@
 package io.rangeview.storage.resident;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

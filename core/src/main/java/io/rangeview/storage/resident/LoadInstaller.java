@@ -57,7 +57,8 @@ final class LoadInstaller {
     /**
      * Caches the rows of an interval, and the gaps between them.
      *
-     * @param rows are all rows of the tier in {@code keys}, and possibly the one at its end. Their keys descend if {@code isReversed}
+     * @param rows are all rows of the tier in {@code keys}, and possibly the one at its end. Their keys descend if {@code isReversed}. A row may be
+     *     omitted if a deletion that the tier lacks hides it: that deletion stays resident while {@code source} is current
      */
     void installInterval(LoadSource source, KeyRange keys, WriteSet rows, boolean isReversed) {
         LeafTree tree = memory.getTree(Family.ROWS);

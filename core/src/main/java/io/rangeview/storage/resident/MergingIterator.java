@@ -9,17 +9,25 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.ResidentSnapshot.ResidentIterator;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.resident.TierCursor.Recording;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Returns a snapshot's resident records, and the tier's records in the unknown gaps between them. One thread uses it at a time. */
+/**
+ * Returns a snapshot's resident records, and the tier's records in the unknown gaps between them. One thread uses it at a time.
+ *
+ * <p>The <em>head</em> of a scan is its keys up to its first row. In a queue or an expiring partition, the tier has a long run of tombstones or
+ * deleted rows there. So a repeated scan caches its head whatever the admission policy, which takes two records.
+ */
 final class MergingIterator implements ResidentIterator {
     /** What the iterator does in an unknown gap. */
     enum Mode {
         STOP,
         READ,
+        /** It also caches the head of a repeated scan. */
+        READ_AND_CACHE_HEAD,
         /** It also offers the rows to the cache. */
         READ_AND_OFFER,
         /** It also caches the rows, whatever the admission policy. */
@@ -52,6 +60,10 @@ final class MergingIterator implements ResidentIterator {
     private byte[] tierKey = RecordFormat.NO_BYTES;
     private byte @Nullable [] resolvedCell;
     private @Nullable Scan remainingScan;
+
+    /** The rest of the scan from the first unknown gap of its head, while that head is still to be cached. */
+    private @Nullable Scan headScan;
+
     private boolean isTierInGap;
     private boolean hasEnded;
     private boolean isClosed;
@@ -75,32 +87,11 @@ final class MergingIterator implements ResidentIterator {
         if (isClosed) {
             throw new IllegalStateException("the iterator is closed");
         }
-        position = Position.NONE;
-        resolvedCell = null;
-        int leafCount = 0;
-        while (!hasEnded) {
-            boolean isGapKnown = cursor.isGapKnown();
-            if (!isGapKnown && readGap()) {
-                return true;
-            }
-            if (tierCursor != null && isGapKnown && ++knownGapCount > MAX_SKIPPED_RECORD_COUNT) {
-                closeTierCursor();
-            }
-            isTierInGap = false;
-            if (hasEnded || !cursor.nextInBatch()) {
-                hasEnded = hasEnded || !cursor.nextBatch();
-                if (!hasEnded && mode == Mode.STOP && ++leafCount > MAX_LEAVES_PER_RESIDENT_RECORD) {
-                    remainingScan = cursor.getRemainingScan();
-                    hasEnded = true;
-                }
-            } else if (!cursor.isDeletion()) {
-                position = Position.RESIDENT_RECORD;
-                recordCount++;
-                cachedRecordCount += isGapKnown ? 1 : 0;
-                return true;
-            }
+        boolean hasRecord = moveToNextRecord();
+        if (headScan != null) {
+            cacheHead(headScan, hasRecord);
         }
-        return false;
+        return hasRecord;
     }
 
     @Override
@@ -162,12 +153,57 @@ final class MergingIterator implements ResidentIterator {
         position = Position.NONE;
         try {
             closeTierCursor();
-            if (mode != Mode.READ && remainingScan == null) {
+            if (!skipsAdmission() && remainingScan == null) {
                 reportScan();
             }
         } finally {
             layers.releaseReference();
         }
+    }
+
+    private boolean moveToNextRecord() {
+        position = Position.NONE;
+        resolvedCell = null;
+        int leafCount = 0;
+        while (!hasEnded) {
+            boolean isGapKnown = cursor.isGapKnown();
+            if (!isGapKnown && readGap()) {
+                return true;
+            }
+            if (tierCursor != null && isGapKnown && ++knownGapCount > MAX_SKIPPED_RECORD_COUNT) {
+                closeTierCursor();
+            }
+            isTierInGap = false;
+            if (hasEnded || !cursor.nextInBatch()) {
+                hasEnded = hasEnded || !cursor.nextBatch();
+                if (!hasEnded && mode == Mode.STOP && ++leafCount > MAX_LEAVES_PER_RESIDENT_RECORD) {
+                    remainingScan = cursor.getRemainingScan();
+                    hasEnded = true;
+                }
+            } else if (!cursor.isDeletion()) {
+                position = Position.RESIDENT_RECORD;
+                recordCount++;
+                cachedRecordCount += isGapKnown ? 1 : 0;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Caches that {@code head} has no row before the current one. A scan uses a gap only up to a record, so that row is cached too. */
+    private void cacheHead(Scan head, boolean hasRecord) {
+        headScan = null;
+        Scan emptyPart = hasRecord ? head.stopBefore(getKey()) : head;
+        if (emptyPart.isEmpty() || (hasRecord && getValueLength() > MAX_RECORDED_BYTES)) {
+            return;
+        }
+        var keys = new KeyRange(emptyPart.start(), emptyPart.end());
+        var rows = new WriteSet();
+        if (position == Position.TIER_RECORD) {
+            rows.put(family, tierKey, getValue());
+            keys = scan.isReversed() ? keys.withStart(tierKey) : keys;
+        }
+        layers.getLoader().installInterval(layers.getTier(), new Recording(keys, rows), scan.isReversed());
     }
 
     /** Moves to the tier's next record in the current gap, and returns whether there is one. */
@@ -182,12 +218,18 @@ final class MergingIterator implements ResidentIterator {
                 hasEnded = true;
                 return false;
             }
+            if (mode != Mode.READ
+                    && recordCount == 0
+                    && recordings == null
+                    && layers.getLoader().recordHeadMiss(getFirstBound())) {
+                headScan = gapScan;
+            }
             tierCursor = new TierCursor(
                     layers.getTier(),
                     family,
                     gapScan,
                     layers.listDeletedRanges(family, new KeyRange(gapScan.start(), gapScan.end())),
-                    mode == Mode.READ ? 0 : MAX_RECORDED_BYTES - recordedBytes);
+                    skipsAdmission() ? 0 : MAX_RECORDED_BYTES - recordedBytes);
         }
         byte[] key = tierCursor.peekKey();
         while (!isTierInGap && key != null && cursor.isBeforeGap(key)) {
@@ -232,11 +274,18 @@ final class MergingIterator implements ResidentIterator {
                 .mapToLong(recording -> recording.rows().getOperationCount())
                 .sum();
         long byteCount = recordedBytes + cachedRecordCount * recordedBytes / Math.max(1, recordedCount);
-        var miss = new ScanAdmissionPolicy.Miss(
-                scan.isReversed() ? scan.end() : scan.start(), recordCount, cachedRecordCount, byteCount);
+        var miss = new ScanAdmissionPolicy.Miss(getFirstBound(), recordCount, cachedRecordCount, byteCount);
         if (loader.recordScanMiss(miss) || mode == Mode.READ_AND_CACHE) {
             loader.installScan(layers.getTier(), miss, recordings, scan.isReversed());
         }
+    }
+
+    private boolean skipsAdmission() {
+        return mode == Mode.READ || mode == Mode.READ_AND_CACHE_HEAD;
+    }
+
+    private byte[] getFirstBound() {
+        return scan.isReversed() ? scan.end() : scan.start();
     }
 
     private ByteSlice getResidentValue() {

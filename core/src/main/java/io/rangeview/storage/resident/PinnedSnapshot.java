@@ -81,9 +81,9 @@ final class PinnedSnapshot implements ResidentSnapshot {
         return getLayers().openIterator(family, scan, scanMode);
     }
 
-    /** Makes scans add nothing to the cache. Call it before the first. */
+    /** Makes scans add only their heads to the cache. Call it before the first. */
     void disableFilling() {
-        scanMode = MergingIterator.Mode.READ;
+        scanMode = MergingIterator.Mode.READ_AND_CACHE_HEAD;
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.rangeview.storage.resident;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * Decides which scans add their records to the cache. A scan that misses any key pays for a seek in every sorted
@@ -24,13 +22,11 @@ public final class ScanAdmissionPolicy {
     /** Fewer records would only split the gaps that longer scans have to read. */
     private static final int MIN_NEW_RUN_RECORD_COUNT = 4;
 
-    private static final int CAPACITY_BYTES_PER_RECENT_MISS = 8 << 10;
-
     private final long capacityBytes;
     private final Random random = new Random(0);
 
-    /** Hashes of the first bounds of recent misses. */
-    private final AtomicIntegerArray recentMisses;
+    /** The first bounds of recent misses. */
+    private final RecentKeys recentMisses;
 
     /**
      * A scan that has read the disk.
@@ -50,23 +46,16 @@ public final class ScanAdmissionPolicy {
 
     public ScanAdmissionPolicy(long capacityBytes) {
         this.capacityBytes = capacityBytes;
-        this.recentMisses = new AtomicIntegerArray(Math.toIntExact(capacityBytes / CAPACITY_BYTES_PER_RECENT_MISS + 1));
+        this.recentMisses = new RecentKeys(capacityBytes);
     }
 
     public boolean shouldAdmit(Miss miss, long usedBytes) {
-        boolean startsRun = !miss.extendsRun() && !recordFirstBound(miss.firstBound());
+        boolean startsRun = !miss.extendsRun() && !recentMisses.recordKey(miss.firstBound());
         if (startsRun && miss.recordCount() < MIN_NEW_RUN_RECORD_COUNT) {
             return false;
         }
         double sizeProbability = Math.min(1, (double) SHORT_SCAN_BYTES / miss.byteCount());
         return usedBytes < FULL_FRACTION * capacityBytes
                 || random.nextDouble() < sizeProbability * (startsRun ? NEW_RUN_PROBABILITY : 1);
-    }
-
-    /** Returns whether a recent miss had the same {@code firstBound}. */
-    private boolean recordFirstBound(byte[] firstBound) {
-        long hash = Hashing.xxh3_64().hashBytesToLong(firstBound);
-        int index = (int) Math.unsignedMultiplyHigh(hash, recentMisses.length());
-        return recentMisses.getAndSet(index, (int) hash) == (int) hash;
     }
 }

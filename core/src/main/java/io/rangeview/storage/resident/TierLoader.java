@@ -1,15 +1,15 @@
 package io.rangeview.storage.resident;
 
-import io.rangeview.schema.KeyRange;
-import io.rangeview.storage.Scan;
 import io.rangeview.codec.ByteSlice;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.CacheUsage;
 import io.rangeview.storage.DiskTier;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.KeyBatch;
 import io.rangeview.storage.ResidentAccess.LoadCallback;
 import io.rangeview.storage.ResidentAccess.Lookup;
+import io.rangeview.storage.Scan;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.TierSnapshot;
 import io.rangeview.storage.resident.LeafTree.CachePolicy;
@@ -46,6 +46,10 @@ final class TierLoader {
     private final DiskTier tier;
     private final LoadInstaller installer;
     private final ScanAdmissionPolicy admissionPolicy;
+
+    /** The first bounds of the recent scans that have read the tier before their first row. */
+    private final RecentKeys recentHeadMisses;
+
     private final LongSupplier nanoClock;
     private final Evictor evictor;
     private final long initialCapacityBytes;
@@ -65,6 +69,7 @@ final class TierLoader {
         this.installer = new LoadInstaller(memory, evictor);
         this.initialCapacityBytes = Math.max(1, memory.pool().getCapacityBytes());
         this.admissionPolicy = new ScanAdmissionPolicy(initialCapacityBytes);
+        this.recentHeadMisses = new RecentKeys(initialCapacityBytes);
         this.nanoClock = nanoClock;
         this.evictor = evictor;
         this.countsPointReads = memory.getTree(Family.ROWS).getPolicy() == CachePolicy.BY_KEY;
@@ -196,6 +201,11 @@ final class TierLoader {
         }
     }
 
+    /** Notes that a scan reads the tier before its first row, and returns whether a recent one from {@code firstBound} did too. */
+    boolean recordHeadMiss(byte[] firstBound) {
+        return recentHeadMisses.recordKey(firstBound);
+    }
+
     /** Returns whether the scan's rows should be cached. */
     boolean recordScanMiss(ScanAdmissionPolicy.Miss miss) {
         missCount.increment();
@@ -204,7 +214,8 @@ final class TierLoader {
     }
 
     /** Caches what the scan of {@code miss} has read. */
-    void installScan(TierSnapshot snapshot, ScanAdmissionPolicy.Miss miss, List<Recording> recordings, boolean isReversed) {
+    void installScan(
+            TierSnapshot snapshot, ScanAdmissionPolicy.Miss miss, List<Recording> recordings, boolean isReversed) {
         for (Recording recording : recordings) {
             installInterval(snapshot, recording, isReversed);
             if (miss.isLong()) {

@@ -298,7 +298,11 @@ class ResidentModelTest {
 
         private void openSnapshot() {
             if (snapshots.size() < 4) {
-                StoreSnapshot snapshot = random.nextInt(3) == 0 ? store.openSnapshot() : store.openCachingSnapshot();
+                StoreSnapshot snapshot = switch (random.nextInt(6)) {
+                    case 0, 1 -> store.openSnapshot();
+                    case 2 -> store.openNonFillingSnapshot();
+                    default -> store.openCachingSnapshot();
+                };
                 snapshots.add(new OpenSnapshot(snapshot, model.copyRecords(), null));
             }
         }

@@ -1,26 +1,25 @@
 package io.rangeview.storage.resident;
 
-import static java.util.stream.Collectors.toCollection;
-import java.util.stream.IntStream;
-import java.util.Random;
-import java.util.Collections;
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
-import io.rangeview.storage.ResidentSnapshot;
-import io.rangeview.schema.KeyRange;
-import io.rangeview.storage.Scan;
+import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.simulation.SimulatedTier;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.ResidentSnapshot;
+import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +63,8 @@ class ScanCacheTest {
         readKeyTwice(store, 1);
         isScanCached(0, 100, false);
         isScanCached(0, 100, false);
-        try (ResidentSnapshot snapshot = requireNonNull(store.openResidentAccess().tryOpenSnapshot());
+        try (ResidentSnapshot snapshot =
+                        requireNonNull(store.openResidentAccess().tryOpenSnapshot());
                 StoreIterator row = snapshot.openResidentIterator(
                         new Scan(encodeKey(1), KeyRange.getSuccessor(encodeKey(1)), false, false))) {
             assertThat(row.next()).isTrue();
