@@ -30,8 +30,14 @@ final class FrameWriter {
 
     static final int INITIAL_CAPACITY = 4 << 10;
 
-    /** A larger array is freed after each use, because every connection could otherwise keep one of the largest row's size. */
-    static final int MAX_REUSED_CAPACITY = 6 << 20;
+    private static final long MIN_REGULAR_HEAP_BYTES = 256 << 20;
+
+    /**
+     * A larger array is freed after each use, because every connection could otherwise keep four of the largest row's size, which no memory
+     * account counts.
+     */
+    static final int MAX_REUSED_CAPACITY =
+            Runtime.getRuntime().maxMemory() < MIN_REGULAR_HEAP_BYTES ? 512 << 10 : 6 << 20;
 
     private final CRC32C checksum = new CRC32C();
     private ByteWriter writer = new ByteWriter(INITIAL_CAPACITY);
