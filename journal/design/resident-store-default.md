@@ -106,7 +106,8 @@ instead of one and a half, and 66% missed, in a run of its own. With `1g`, 450,0
 
 Sparing the leaves that are read three times as often as the mean was not kept. Packing spread their counts to the neighbours, and a frequent page missed in 1.4% of its reads instead of 1.7%.
 
-**Open:** a full cache seldom admits a long scan. So a view partition whose head expires walks RocksDB's tombstones at each read, where the old layer wrote a range deletion. That took 16% of a node at 20 reads/s.
+Later work [restored the hit rate](../bugs/memory/view-cache-hits-fell.md), [cached the deleted heads of partitions](../bugs/memory/deleted-head-walked-on-each-read.md),
+and found [what fills a small node at its peak](../bugs/memory/small-node-exceeds-memory.md).
 
 ## Tests
 

@@ -39,8 +39,19 @@ With `512m`, which was not used for tuning:
 Fuller leaves split more often. The writer's time for a row's two view writes rose from 4.3, 4.6 and 4.7 µs to 6.3, 7.7 and 6.4 in those runs, and was 5.1 against 4.8 and 5.2 with `1g`. The machine was busy, and these runs
 write several times faster than a node, so their writers also evict. In 0.5.0 it was 1.3 to 2.1 µs, without the flush's updates of the cache.
 
-REALNODES
+## On nodes
+
+Three nodes on 12 shared cores took `small` writes and their pages, without lag probes. One run each:
+
+| `memory`, rows, writes/s | 0.5.0 | Before | Now |
+| --- | --- | --- | --- |
+| `512m`, 400,000, 12,000 | 40 to 41% | 34 to 44% | 62 to 68% |
+| `1g`, 1,200,000, 20,000 | Not run | Not run | 84 to 87% from 45 s on |
+
+The base rows of the `512m` nodes hit in 72% of the reads with 0.5.0, and in 80% before and after. The `1g` nodes peaked at 1,025 to 1,038 MiB.
+
+After these runs, rows that a deletion hides stopped counting towards a scan's length. Otherwise the head of a queue would be evicted first.
 
 ## Tests
 
-Four new tests of `ScanCacheTest` fail without the changes: two for the metrics, `shortScansDisplaceTheRowsOfLongScans` and `packsLeavesBeforeItEvictsRows`.
+Four new tests of `ScanCacheTest` fail without the changes: two for the metrics, `shortScansDisplaceOnlyTheRowsOfLongScans` and `packsLeavesBeforeItEvictsRows`.

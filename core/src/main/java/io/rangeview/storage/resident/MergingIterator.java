@@ -273,7 +273,10 @@ final class MergingIterator implements ResidentIterator {
         long recordedCount = recordings.stream()
                 .mapToLong(recording -> recording.rows().getOperationCount())
                 .sum();
-        long byteCount = recordedBytes + cachedRecordCount * recordedBytes / Math.max(1, recordedCount);
+        // A recorded row that a deletion hides is not among the scan's records, and takes no memory.
+        long byteCount = Math.min(recordedCount + cachedRecordCount, recordCount + 1)
+                * recordedBytes
+                / Math.max(1, recordedCount);
         var miss = new ScanAdmissionPolicy.Miss(getFirstBound(), recordCount, cachedRecordCount, byteCount);
         if (loader.recordScanMiss(miss) || mode == Mode.READ_AND_CACHE) {
             loader.installScan(layers.getTier(), miss, recordings, scan.isReversed());

@@ -168,12 +168,20 @@ class ScanCacheTest {
     }
 
     @Test
-    void shortScansDisplaceTheRowsOfLongScans() {
+    void shortScansDisplaceOnlyTheRowsOfLongScans() {
         int shortKeyCount = 40 * PAGE_RECORD_COUNT;
         int longRecordCount = 10 * PAGE_RECORD_COUNT;
-        int keyCount = shortKeyCount + 5 * longRecordCount;
+        int queueEnd = shortKeyCount + longRecordCount;
+        int keyCount = queueEnd + 5 * longRecordCount;
         writeAndFlush(0, keyCount, new byte[VALUE_BYTES]);
-        for (int start = shortKeyCount; start < keyCount; start += longRecordCount) {
+        // This scan is short, although the tier still has the deleted rows.
+        var deletions = new WriteSet();
+        IntStream.range(shortKeyCount, queueEnd - PAGE_RECORD_COUNT)
+                .forEach(id -> deletions.delete(Family.ROWS, encodeKey(id)));
+        store.write(deletions);
+        isScanCached(shortKeyCount, queueEnd, false);
+        store.flush();
+        for (int start = queueEnd; start < keyCount; start += longRecordCount) {
             isScanCached(start, start + longRecordCount, false);
         }
 
@@ -183,6 +191,8 @@ class ScanCacheTest {
         }
 
         assertThat(isScanCached(0, shortKeyCount, false)).isTrue();
+        // The gap after the last row ends at an evicted row.
+        assertThat(isScanCached(shortKeyCount, queueEnd - 1, false)).isTrue();
     }
 
     @Test

@@ -331,8 +331,8 @@ public record NodeMetrics(
         metrics.addCounter("row_cache_misses", "Those that searched the table files.", rowCache.missCount());
         metrics.addGauge("row_cache_bytes", "Memory of the cached base rows.", rowCache.usedBytes());
         CacheUsage viewCache = stores.viewCache();
-        metrics.addCounter("view_cache_hits", "View reads that needed no table file.", viewCache.hitCount());
-        metrics.addCounter("view_cache_misses", "View reads that needed table files.", viewCache.missCount());
+        metrics.addCounter("view_cache_hits", "View scans that needed no table file.", viewCache.hitCount());
+        metrics.addCounter("view_cache_misses", "View scans that needed table files.", viewCache.missCount());
         metrics.addGauge("view_cache_bytes", "Memory of the cached view rows.", viewCache.usedBytes());
     }
 
