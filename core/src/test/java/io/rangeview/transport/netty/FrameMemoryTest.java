@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.transport.Transport;
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +50,7 @@ class FrameMemoryTest {
                 buffers.add(writer);
                 buffers.add(reader);
             }
-            Reference.reachabilityFence(buffers);
+            assertThat(buffers).hasSize(2 * WRITER_COUNT);
         }
     }
 }
