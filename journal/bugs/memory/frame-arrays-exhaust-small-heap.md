@@ -20,7 +20,7 @@ which 0.5.0 survived. With six, both builds exited. The [resident store](../../d
 | 0.5.0 | 6 | **After 51 s** | 214 of 216 | 182 |
 | Before | 6 | **After 43 s, and after 8 s** | 164 of 168 | 183 |
 | Before, with the serial collector | 6 | No | 124 of 162 | 306 |
-| Fixed | 6 | No | 140 of 168 | 75 |
+| Fixed | 6 | In neither of two runs | 140 and 153 of 168 | 75 and 336 |
 
 Each line without a count is one run of 50 to 55 s, on a busy machine.
 
