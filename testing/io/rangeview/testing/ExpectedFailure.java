@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that asserts the correct behaviour and fails because of a bug in the README's "Known issues". The test
+ * Marks a test that asserts the correct behaviour and fails because of a bug in docs/known-issues.md. The test
  * runs, and fails the build if it passes or if it fails in any other way than {@link #message} describes.
  */
 @Target(ElementType.METHOD)

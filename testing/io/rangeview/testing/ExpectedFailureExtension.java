@@ -38,6 +38,6 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
             }
             throw failure;
         }
-        throw new AssertionError("The test passed. Remove its @ExpectedFailure, and the bug's row from README.md");
+        throw new AssertionError("The test passed. Remove its @ExpectedFailure, and its row in docs/known-issues.md");
     }
 }
