@@ -158,6 +158,9 @@ describes today's.
 - [The figures of commit 2a0f581](design/speed-after-0.1.0.md)
 - [The figures of releases 0.2.0 and 0.3.0](design/speed-before-0.4.0.md)
 - [Release 0.4.0 against 0.3.0](design/speed-before-0.5.0.md)
+- [Release 0.5.0 against 0.4.0 and 0.3.0](design/speed-before-0.6.0.md)
+- [Large clusters, hot partitions and failover on 0.4.0](design/scale-0.4.0.md)
+- [Measurements of single features](design/feature-measurements.md)
 - [Shapes other than `nilo`](design/breadth.md)
 - [Threading model and transport](design/threading-model.md)
 - [Changing machines](design/changing-machines.md)
@@ -188,11 +191,13 @@ describes today's.
 
 ### Testing
 
+- [Which tests check each promise](design/promises-and-tests.md)
 - [Whole-cluster simulation](design/simulation.md)
 - [A review of the checks that had been relaxed](design/simulation-checks.md)
 - [The benchmark's record and checker](design/benchmark-checker.md)
 - [Fault testing on real processes](design/chaos.md)
 - [Runs of the fault tests](design/fault-test-runs.md)
+- [The fault tests of 0.4.0](design/fault-tests-0.4.0.md)
 - [An independent check of the rules for two failures](design/two-failure-checks.md)
 - [What clients see of two failures, and which checks enforce the rules](design/two-failure-rules.md)
 - [Runs of 30 minutes, and Cassandra under a memory limit](design/long-runs.md)

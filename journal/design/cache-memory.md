@@ -44,7 +44,7 @@ Six nodes, each row after its own load. Cells are the write p99 in ms, and bold 
 | 52366841, also with those to the event loop | C | | | **22.0** | **31.9** | **524**, and 56,803 errors | |
 
 **The target is missed, and 24,000 held in only one of two runs.** No run had a wrong answer. Only the last had a final check, which was exact. None lasted 30 minutes.
-In [three later runs of a minute](../../docs/performance.md#beyond-memory), 20,000 held in all and 24,000 in one. The peak after those rates was only 20,700 to 28,300, so the short runs above overstate it.
+In [three later runs of a minute](speed-before-0.6.0.md#beyond-memory), 20,000 held in all and 24,000 in one. The peak after those rates was only 20,700 to 28,300, so the short runs above overstate it.
 We took 100 MiB of missing row cache for the next step. [Later work](point-reads-and-residency.md) found other causes of the misses and of the low peak.
 
 ## What failed, and what it costs

@@ -43,7 +43,7 @@ unavailable partition take 2,000 s. So a write fails unsent only after 10 s in w
 
 ## Measured
 
-[The manual](../../docs/drivers.md#its-cost) has the throughput. On spread keys the differences are within the noise, and the client's CPU time rises by about 1.5 µs a
+[The manual](feature-measurements.md#the-client-jar) has the throughput. On spread keys the differences are within the noise, and the client's CPU time rises by about 1.5 µs a
 write for the jar and 5 to 8 µs for the wrapper. One partition falls from 23,000 to 930 writes/s, which is one synced round trip each. That is why the wrapper is
 not active by default. Merging waiting writes into a batch was not built: they would share a timestamp and a failure.
 

@@ -58,7 +58,7 @@ without them, so its latencies mean nothing. At 400 a second the cores were satu
 
 ## Latency
 
-A lookup should have a p99 of 20 ms. Under writes it had 22 to 59 ms, about 2.5 times that of the writes beside it, on three nodes that shared two cores. The same code [meets the target](../../docs/performance.md#indexes) with two cores for each node.
+A lookup should have a p99 of 20 ms. Under writes it had 22 to 59 ms, about 2.5 times that of the writes beside it, on three nodes that shared two cores. The same code [meets the target](speed-before-0.6.0.md#indexes) with two cores for each node.
 It waits for a read index, apply, a chain match, a frame and a view write in every range, and then for two reads.
 
 Follower applies and view writes have the lowest urgency, although a lookup waits for them. Giving them the highest gained nothing that exceeded the noise: with three nodes and the client on three cores,

@@ -77,7 +77,7 @@ and do not count as refused. Bold figures miss their target.
 | The same at 80% of peak | No refused view read; healthy within 120 s | No refused read. 87 s, and 53 s for `full`; 2% and 4% of the writes refused. | `full`, other machines: no refused read, 107 s, 13% of the writes refused |
 | The same with 3 nodes, on 12 cores of one machine | The same | `projected`: no refused read, 10% of the writes refused. Healthy after 101 s, **the last 8 without load**. `full`: no refused read, 1% of the writes, 76 s | `full` at 61%: all view reads stopped for 90 s |
 | Three times the peak for 2 minutes, then half | Lag under 10 s, no refused view read, the limits again within 15 s | Lag at most 3.0 s, and 4.2 s for `full`. No refused read; 6 and 19 reads failed otherwise. Errors end within 10 s | Same machines: lag 1.5 and 2.2 s; 0 and 990 refused reads |
-| One slow row, a large delete, 64 scans, or clients that read no responses | No failed request of others, whose p99 at most doubles | No failed request; p99 rises **2 to 10 times** ([method](../../docs/overload.md#one-client-against-the-others)) | One slow row failed 90% of the other writes |
+| One slow row, a large delete, 64 scans, or clients that read no responses | No failed request of others, whose p99 at most doubles | No failed request; p99 rises **2 to 10 times** ([method](feature-measurements.md#one-client-against-the-others)) | One slow row failed 90% of the other writes |
 | One node's link has 200 ms of delay and 5% loss, among 60 | p99 at most twice normal within 5 s | 55 ms before and after; up to 614 ms in the first seconds. The simulation (`SlowNodeTest`) also covers a slow CPU and a slow disk | 730 ms throughout |
 | Drift in one base range | 3 times that range's share of the bytes | 1.96 times, in the simulation (`RepairCostTest`) | 9.4 times at 16 ranges, growing with their number |
 | A full repair at 4,096 ranges, under load | Twice its scan time | 209 s for 1.18 TB on 297 nodes. The scan alone was not timed | Did not finish |

@@ -18,7 +18,7 @@ a time to other ranges, while another causes the load. Each row is one run; the 
 The 64 scans got about a third of the pages that they got from 0.1.0. A `DELETE` that outlasts `request_timeout` gets
 `WriteTimeout`, and finishes without its client.
 
-`scripts/benchmark-bulk` gave the [current figures](../../docs/overload.md#one-client-against-the-others), at b1a2063b. Its first client uses all ranges, the loaded one included, so the two tables
+`scripts/benchmark-bulk` gave the [current figures](feature-measurements.md#one-client-against-the-others), at b1a2063b. Its first client uses all ranges, the loaded one included, so the two tables
 are not comparable. The appends now raise its write p99 to 350 to 1,080 ms. One run of release 0.3.0, with 50,000 rows, had 509 ms and 4 failures in 690 requests, and 56% of its appends failed.
 Probably the slow requests are those that share the set's range; that was not verified.
 

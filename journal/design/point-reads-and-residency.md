@@ -7,7 +7,7 @@ still missed, which [we had blamed](cache-memory.md) on 100 MiB of missing row c
 
 ## Method
 
-- **Six nodes:** as in [the benchmark](../../docs/performance.md#beyond-memory), on an otherwise idle machine. The first variant ran after the load, and each other one after a restart on the same data.
+- **Six nodes:** as in [the benchmark](speed-before-0.6.0.md#beyond-memory), on an otherwise idle machine. The first variant ran after the load, and each other one after a restart on the same data.
   **Each rate ran once, for 15 to 50 s,** after 45 s of warm-up. Stages are from async-profiler on one node.
 - **Three nodes:** 925,000 rows of `small` in 3,840 MiB, on three cores of an overloaded machine, after a load. Only their counts mean anything.
 

@@ -4,7 +4,7 @@ Rangeview has held 1 TB on 300 nodes at 152,000 writes/s, through the loss of tw
 wrong, though no client read during the repair and the second loss, and 0.02% of the writes failed. After a restart of all nodes, that cluster twice refused most writes for 4 s. A node's CPU time per write grows
 1.3 to 1.4 times from 6 to 60 nodes. None of these clusters held write p99 within 20 ms.
 
-**These figures were measured on builds up to release 0.2.0;** [Performance](../../docs/performance.md#restores-and-backups-of-base-rows) has later ones for restores.
+**These figures were measured on builds up to release 0.2.0;** [Performance](speed-before-0.6.0.md#restores-and-backups-of-base-rows) has later ones for restores.
 Unless a section says otherwise, the machines are virtual, with AMD EPYC cores, 4 GiB a core and 24 GB of free disk. Their speeds
 differ by up to two times. Their network is a user-space tunnel with a round trip of 2 to 3 ms, which takes a third to half of a
 busy machine's CPU time. "Tunnel" below is all CPU time outside the nodes' processes. All connections use TLS. The load is
@@ -128,7 +128,7 @@ and do not count as refused.
 | The same at 80% of peak | No refused view read; healthy within 120 s | No refused read. 87 s, and 53 s for `full`; 2% and 4% of the writes refused. |
 | The same with 3 nodes, on 12 cores of one machine | The same | `projected`: no refused read, 10% of the writes refused. Healthy after 101 s, **the last 8 without load**. `full`: no refused read, 1% of the writes, 76 s |
 | Three times the peak for 2 minutes, then half | Lag under 10 s, no refused view read, the limits again within 15 s | Lag at most 3.0 s, and 4.2 s for `full`. No refused read; 6 and 19 reads failed otherwise. Errors end within 10 s |
-| One slow row, a large delete, 64 scans, or clients that read no responses | No failed request of others, whose p99 at most doubles | No failed request; p99 rises **2 to 10 times** ([method](../../docs/overload.md#one-client-against-the-others)) |
+| One slow row, a large delete, 64 scans, or clients that read no responses | No failed request of others, whose p99 at most doubles | No failed request; p99 rises **2 to 10 times** ([method](feature-measurements.md#one-client-against-the-others)) |
 | One node's link has 200 ms of delay and 5% loss, among 60 | p99 at most twice normal within 5 s | 55 ms before and after; up to 614 ms in the first seconds. The simulation (`SlowNodeTest`) also covers a slow CPU and a slow disk |
 | Drift in one base range | 3 times that range's share of the bytes | 1.96 times, in the simulation (`RepairCostTest`) |
 | An idle node of 16, with 4,096 ranges | 5% of a core | **5.8 to 8.0%**, with four nodes on each core of a busy machine |

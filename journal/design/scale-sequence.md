@@ -41,7 +41,7 @@ The expected miss is by design. With witnesses, the ranges that lose two replica
 
 ## The run at 297 nodes
 
-**The answer is no.** The views were exact, but 1.4% of the writes failed, against 0.02% in the last run, which had fewer faults. [Scaling](../../docs/scaling.md#1-tb-on-300-nodes) has the figures. The build was 93498a18, and the run took
+**The answer is no.** The views were exact, but 1.4% of the writes failed, against 0.02% in the last run, which had fewer faults. [Scaling](scale-0.4.0.md#1-tb-on-300-nodes) has the figures. The build was 93498a18, and the run took
 47 minutes and 622 core-hours. The estimate of CPU time was close: 2,760 µs a write, in 12 messages. The guests counted 54% of their cores as busy without a fault, but their hosts counted 88%.
 
 | Symptom | Evidence | Change |

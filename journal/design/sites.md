@@ -55,7 +55,7 @@ the delay proxy forwards a site's traffic in one Python thread. A killed process
 at 30 ms), and refused writes at 4,500 a second before any fault.
 
 The smallest cluster that answers it has nine servers of 8 cores and six clients of 6. The clients have no added delay to any site, so that each run can choose theirs.
-[Sites](../../docs/sites.md#on-separate-machines) has the set-up and the latencies. Two such clusters took 62 core-hours; the second checked the change below.
+[Sites](feature-measurements.md#on-separate-machines) has the set-up and the latencies. Two such clusters took 62 core-hours; the second checked the change below.
 
 | Views catch up from | Event, in this order | Longest write in the loss, ms | Failed in the loss | Longest write in the return | Failed in the return | Healthy after, s |
 | --- | --- | --- | --- | --- | --- | --- |

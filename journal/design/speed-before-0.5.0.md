@@ -21,7 +21,7 @@ scripts/benchmark --server-cpus 0-11 --client-cpus 12-21 --cgroup /sys/fs/cgroup
 | | Peak: 22,704; 25,365; 22,177 | 194; 194; 232 | 149; 156; 172 | 577; 602; 606 | 463; 415; 468 |
 | Cassandra | Peak: 1,730 (1,648-1,893) | 1,228 | 2,214 | 2,611 | 6,869 |
 | Target | 36,000 | 20 | 50 | 10 | |
-| [Roofline](../../docs/performance.md#rooflines) | 47,000 | | | | 253 |
+| [Roofline](speed-before-0.6.0.md#rooflines) | 47,000 | | | | 253 |
 
 - No request failed, and no answer was wrong. Only the last run of 0.4.0 had the time to finish its final check, which was exact. That build is dd17c37b with the compiler options of bec058c4.
 - These runs precede [point reads and a denser row cache](point-reads-and-residency.md). In one comparison, point reads raised the peak from 32,000 to 36,500 writes/s.

@@ -2,7 +2,7 @@
 
 **Open.** It has no test, because only a benchmark on 22 cores shows it.
 
-**Found by** the comparison of the fixes of 0.5.0 with release 0.4.0, in alternating runs [beyond memory](../../../docs/performance.md#beyond-memory).
+**Found by** the comparison of the fixes of 0.5.0 with release 0.4.0, in alternating runs [beyond memory](../../design/speed-before-0.6.0.md#beyond-memory).
 
 **Symptom.** Six nodes of `1g` had a write p99 of 22 to 24 ms at 20,000 writes/s, against 12 to 14. The median rose by only 0.3 ms, and 16,000 writes/s had no better p99 than 20,000.
 
