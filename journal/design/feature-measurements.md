@@ -138,7 +138,7 @@ A restore writes each byte six times, to three logs and three stores, so it cann
 rangeview drill backup --nodes 4 --cpus 0-15 --set memory=4g --rows 200000 --rate 10000 --warm-up-seconds 25 --location /dev/shm/drill
 ```
 
-The [drill](../../docs/cli.md#drills) measures a first backup and a restore. The last row is from two runs of it, and the first from a job beside `bench`, with the same settings.
+The [drill](../../docs/cli.md#chaos) measures a first backup and a restore. The last row is from two runs of it, and the first from a job beside `bench`, with the same settings.
 
 With a continuous backup of three saturated nodes on three shared cores, the archive was at most 16 s behind. Restoring 130 MiB of rows with 90 s of their changes, 490,000 writes, took 4 to 6 s,
 no longer than the backup alone. On six cores, 200,000 small rows with 60 s of their changes, 1.4 million writes, took 6 to 11 s (`scripts/benchmark-changes restore --key-distribution uniform`). At 3,000 writes/s, archiving cost no measurable CPU time ([method](point-in-time-restore.md#measurements)).
