@@ -83,6 +83,23 @@
  *
  * <p>A transaction with many parts takes many round trips for each step. Its coordinator renews a lease at the home range's leader, which
  * meanwhile refuses to resolve it ({@link io.rangeview.table.transaction.TransactionLeases}).
+ *
+ * <h2>Waiting, as clients see it</h2>
+ *
+ * <p><b>Waiting.</b> A batch locks the rows that it writes or tests, present or not, and the ranges that it deletes.
+ * Conditions on only static cells lock their partition. Reads and writes of those rows wait until it is applied.
+ * Batches without conditions share their locks, so many can run on one row at once, though hundreds can time out on
+ * busy nodes; only while batches meet other clients' recent writes do one client's batches on some of the same rows
+ * commit one after the other. A batch that meets another in a partition takes two to four more round trips. Conditional
+ * batches on one row run one after the other, so keep the number in flight small; beyond 256 they get
+ * {@code Overloaded}. There is no deadlock. If a batch's node or one of its ranges fails, its locks can last longer
+ * (docs/guarantees.md).
+ *
+ * <p>A batch gets {@code Overloaded} if it could exceed a limit of a row together with the unfinished ones, or if it or
+ * one of those copies list elements into the same row.
+ *
+ * <p>Reads of the partition's other rows do not wait. Writes to them wait for about a second at most, so that no read
+ * sees them before the batch.
  */
 @NullMarked
 package io.rangeview.table.transaction;
