@@ -21,6 +21,38 @@
  * (docs/configuration.md), and file copies a few direct buffers ({@code BufferPool}). {@code ApplyBudget} and
  * {@code IntentTable} decide replicated outcomes, so their limits cannot depend on one node. Metadata, traces,
  * {@code MoveHistory} and small requests have fixed limits, in the part of the heap that the root leaves free.
+ *
+ * <h2>Shares</h2>
+ *
+ * <p>Requests, replication and maintenance share the <em>accounted heap</em>: a little over half of the heap, or 121
+ * MiB with {@code memory} 512m and 244 MiB with 1g. Each kind of work has an account. An account always has its
+ * guarantee, and borrows what is free up to its maximum. So large requests are refused sooner while other work fills
+ * the node, and clients cannot take the memory that replication needs.
+ *
+ * <table>
+ *   <caption>Group</caption>
+ *   <tr><th>Group<th>Guarantee<th>Holds<th>At the limit
+ *   <tr><td>{@code replication}
+ *       <td>26%
+ *       <td>Log entries, apply tasks, view deltas and frames
+ *       <td>Caches shrink, apply runs fewer tasks, and a slow view replica catches up later
+ *   <tr><td>{@code reads}
+ *       <td>16%
+ *       <td>Unfinished reads, their results, and prepared statements
+ *       <td>Pages end early; large reads wait up to 1.5 s, or get {@code Overloaded}
+ *   <tr><td>{@code writes}
+ *       <td>10%
+ *       <td>Unfinished writes and batches
+ *       <td>Large statements wait up to 1.5 s, and delay their connection's later writes; writes get {@code Overloaded}
+ *   <tr><td>{@code maintenance}
+ *       <td>6%
+ *       <td>Catch-ups, copies between nodes, and backup readers
+ *       <td>They slow down
+ * </table>
+ *
+ * <p>A request within the fixed limits runs if it is alone in its account, even beyond the account's limit. Where
+ * several such requests would not fit the heap, a write goes first, and reads take turns or get {@code Overloaded}. If
+ * clients get {@code Overloaded} for lack of memory,
  */
 @NullMarked
 package io.rangeview.memory;

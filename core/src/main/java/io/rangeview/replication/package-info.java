@@ -34,6 +34,50 @@
  * second replica is copied at once, after a scan of the survivor's rows, and the dead nodes keep their other ranges
  * until their timeout. That replica logs from the start, and its sync counts for acknowledgements, but not for what
  * witnesses drop ({@code ReplacementLogging}).
+ *
+ * <h2>Broken links and hung disks</h2>
+ *
+ * <p>If two nodes cannot reach each other, both keep serving, and send writes through a third. Every node's
+ * {@code status} names that link, and counts only one of the two toward the tolerated failures. Repair the link. Until
+ * then, a range that both hold depends on its third replica. A leader that reaches only witnesses steps down after 3 s,
+ * if they reach two other replicas.
+ *
+ * <p>A node that reaches no majority answers {@code Unavailable} at once, and drivers try another. Only view reads
+ * whose driver timestamp confirms its time continue, for 8 s. The same holds for one whose links keep failing within
+ * seconds, until they have lasted longer. After a pause of over 2 s, a node takes no leadership and no new connection
+ * for up to 10 s, if the others serve.
+ *
+ * <p>A node counts as down while one write to its disk has taken over 10 s, or one flush or read of a store over 60 s,
+ * and {@code status} names it. Its ranges continue on the other replicas, and its share moves after
+ * {@code node_down_timeout}. It counts again when its disk answers. Otherwise stop it, and follow A dead node.
+ *
+ * <p>An idle node notices the fault only at its next write. If another node restarts before that, its ranges can wait
+ * for those 10 s. If that node was silent for 3 s, or both others restart, they can wait for the hung disk or for
+ * {@code confirm-disks}, as {@code status} then says.
+ *
+ * <h2>When a range waits</h2>
+ *
+ * <p>If the range had excluded the restarted replica, only writes wait: the replica that kept running serves views and
+ * base reads. It refuses base reads of the partitions that were being written when the leader died, and all reads that
+ * meet a value which has expired since, in views too. It serves nothing if another voter's clock is a second ahead of
+ * its own.
+ *
+ * <p>A range of three continues without its dead replica in these cases:
+ *
+ * <table>
+ *   <caption>The other two</caption>
+ *   <tr><th>The other two<th>Condition
+ *   <tr><td>Kept running, also through a pause of only the process
+ *       <td>The dead one had not excluded either
+ *   <tr><td>Restarted or suspended, one or both, with or without a reboot
+ *       <td>They had excluded the dead one before
+ *   <tr><td>Anything
+ *       <td>{@code disk_is_never_restored} (docs/configuration.md) is set on all nodes
+ * </table>
+ *
+ * <p>A range excludes a replica that gets SIGTERM, or that no other reaches for 3 s. While exclusions leave only a
+ * majority, each write waits for two disk syncs in turn. {@code exclusions} in {@code status --json} lists such nodes.
+ * An excluded replica counts again when it has caught up while a majority without it is running.
  */
 @NullMarked
 package io.rangeview.replication;
