@@ -23,6 +23,12 @@
  *   <li>I14. A view row is read, hashed and copied only if its generation equals its segment's
  *       ({@code ViewGenerations}, {@code HiddenRowCollector}).
  * </ul>
+ *
+ * <h2>The automatic rebuild</h2>
+ *
+ * <p>The automatic rebuild appears in {@code jobs}, and waits until all view replicas are ready. A {@code repair} of
+ * all views that covers its ranges cancels it, and starts it again if it fails, or is paused or cancelled. It passes a
+ * paused rebuild, whose current slot is filled first.
  */
 @NullMarked
 package io.rangeview.rebuild;

@@ -152,6 +152,25 @@
  * <p>Do not change such a value and the row's clustering key in the view with one write. Until the view has that write,
  * a paged read or one of over 1 MiB returns the older row. If base replicas no longer hold its value, the page is
  * {@code Unavailable}, or {@code Invalid} if it is not the first.
+ *
+ * <h2>What a read promises</h2>
+ *
+ * <p>Freshness is not monotonic: two view reads may reach different replicas, and the second may be the older. Within
+ * one page, unpaged result or aggregate, a row that moves inside its view partition appears once: if the view's
+ * clustering key can change, each partition or bucket is read from one snapshot. If that snapshot is lost, as when its
+ * node stops, the page starts again up to twice, and then fails with {@code Unavailable}. The same holds for each
+ * partition of a base table. Snapshots that outlast a flush move to disk once they exceed their memory limit. They are
+ * lost beyond 2,048 on disk or the size of 32 flushes for each store, or on a full disk. All pages together also return
+ * each row that stays in its view partition once, or one is {@code Invalid} (docs/cql.md) and the read must start
+ * again. Pages that share a snapshot for this are one read: I2 and expiry hold as of the first, and
+ * {@code max_staleness} for each. A result of one page, of an {@code IN}, or of a scan that keeps its snapshots
+ * (docs/cql.md), also has a row once that moves between its view partitions. That needs feature version 7, and the
+ * token ranges of one client need 8. Otherwise a {@code SELECT} is not a snapshot. In any other scan, a view row that
+ * moves between two partitions can appear in both or in neither, a statement on several partitions is not atomic, and a
+ * read of several partitions can see a part of a logged batch. A read through an index can miss a row that a concurrent
+ * write makes match, and still show that write in other rows. In a view with references, a row whose large value has
+ * just changed can be newer than the other rows of its page. If its view key has changed too, a page that takes several
+ * reads (over 1 MiB, or with filters, aggregates, buckets or {@code IN}) can fail with {@code Unavailable}.
  */
 @NullMarked
 package io.rangeview.view.paging;

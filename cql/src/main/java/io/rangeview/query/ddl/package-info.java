@@ -31,6 +31,31 @@
  *       renamed twice, or if the two give it different columns, as {@code SELECT *} can. It needs {@code SELECT} on
  *       that view under its new name.
  * </ul>
+ *
+ * <h2>Replication options and references</h2>
+ *
+ * <p>The cluster keeps three fsynced copies of all data, or five (docs/operations.md), but at most one on each node.
+ * Any replication class is accepted, with or without a factor. The option has no effect: other factors or sites
+ * (docs/sites.md) than the cluster's get a warning, and {@code DESCRIBE} and {@code system_schema.keyspaces} show the
+ * replication that is in effect. {@code durable_writes = false} has no effect either, and gets a warning.
+ *
+ * <table>
+ *   <caption>Comparison</caption>
+ *   <tr><th><th>{@code 'reference'}<th>{@code 'copy'}
+ *   <tr><td>The view stores, and each change of its key writes
+ *       <td>13 bytes
+ *       <td>The value, unless a view on that node already holds it
+ *   <tr><td>A read of the value needs
+ *       <td>Also a replica of its base range; a majority if the value has just changed
+ *       <td>Only the view
+ *   <tr><td>The value has changed, and the view lags
+ *       <td>The read returns the whole newer row at its new position, or omits it if it no longer matches. Other rows
+ *       may be older
+ *       <td>The read returns the older row
+ * </table>
+ *
+ * <p>Use references for values that seldom change. While the view lags behind a write that changes one, a read that
+ * selects it can show a part of that write's batch.
  */
 @NullMarked
 package io.rangeview.query.ddl;
