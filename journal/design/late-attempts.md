@@ -139,3 +139,7 @@ An attempt that its client has abandoned is no longer dropped merely for being a
 ## Tests
 
 `ChallengedWriteTest`, `AttemptMarksTest`, `RequestTrackerTest`, `DriverChallengeTest`, `ResendGuardTest` and `ResentStatementIT`.
+
+## Conditions of the open cases
+
+- **A write times out after a `TRUNCATE`.** Drivers that never retry, if the write was in flight or their clock is over 2 s slow; a batch of gocql that was in flight, or that repeats a truncated one with a slow clock and a delay of 50 ms as the first on its connection.

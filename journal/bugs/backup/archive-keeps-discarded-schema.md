@@ -32,3 +32,7 @@ If the schema has changed since the cursor, three ranges scan their retained ima
 from it to a version above the discarded one, after the cursor. A range does not record which version a schema replaced, so that looks like an ordinary change (an expected failure).
 
 **Tests.** `ReplacedClusterArchiveTest`: seven cases failed before the earlier fixes, and four before the last.
+
+## Conditions of the open cases
+
+- **`restore --at` uses a discarded schema.** A cluster that returns to copies of all its disks, and changes its schema before the archive's next round. After `upgrade --finalize`, only if all ranges get several changes at once, and only for the times before those.

@@ -21,3 +21,7 @@
 Letting a restore with `--table` skip the role file was undone, because `ArchiveTest` requires the refusal of any damaged archive.
 The check and `backup --list` now share `SeriesFiles`, which also covers the backup's row files and the role file of the last round (`lostFileOfTheBackupCausesAnotherBackup`). That costs a second listing for each range.
 An earlier role file is not checked, because only the content of each round names it.
+
+## Conditions of the open cases
+
+- **`backup --list` shows times whose restore fails.** A location that has lost an archive file: for some minutes, or permanently if no archive job uses it or the file holds roles that have changed since.

@@ -51,3 +51,7 @@ That process cannot continue a leader's term, so the reuse of an index is tested
 
 **Cost.** 16 bytes for each Raft batch. A machine that was suspended for over 1 s counts like a restarted one: a range of three waits if another of its replicas dies in that time, or up to 4 s before.
 So do the connected peers of a node whose monotonic clock has gained 1 s during a partition, which takes three hours at 100 ppm. `disk_is_never_restored` turns the time check off.
+
+## Conditions of the open cases
+
+- **A reverted node counts in majorities with an old disk.** A memory snapshot of a running node, if the hypervisor advances the monotonic clock, the node is isolated for eight times the snapshot's age, or all nodes have restarted since, while no peer with a later record is reachable.

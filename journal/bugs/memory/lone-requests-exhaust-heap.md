@@ -45,3 +45,7 @@ The four clients ran for a minute, with 38 to 49 successes each on a busy machin
 
 **Cost.** Beside continuous large entries, a small node's reads of rows of over about 4 MB wait, and get `Overloaded` at their deadline. They also wait while another large row is decoded.
 A write that exceeds both 20 MiB and the write buffer makes retained snapshots spill to the disk one rotation earlier.
+
+## Conditions of the open cases
+
+- **Large requests can exhaust the heap together, because the memory accounts are no hard bound.** Small nodes, if a write of tens of megabytes starts during a read of that size or a backup; seen once with `memory: 512m`. Before `upgrade --finalize`, also [many such reads through one node](change-replies-exhaust-coordinator.md).

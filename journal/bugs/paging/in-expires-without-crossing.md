@@ -28,3 +28,7 @@ Waiting for the margin was rejected, because it exceeds a driver's timeout.
 **Tests.** `ViewCutTest.provesThatNoRowHasMovedSoonAfterTheLossOfASnapshot`, `CutPagingTest.takesASerialCutIfTheSnapshotsAreLostAndTheReplicasMayLag`.
 
 **Cost.** A refusal comes one cut later, and in an outage up to a `request_timeout` later.
+
+## Conditions of the open cases
+
+- **A read with `IN` that deletes the rows it has read is told to start again.** Views whose partition key can change, after over 2,048 such deletes, once the replicas' history no longer covers them all, if a row enters the unread keys or those have over 250,000 rows.

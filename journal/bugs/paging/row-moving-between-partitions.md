@@ -177,3 +177,8 @@ No read failed, and the CPU time of a run did not change. The highest write rate
 - Other first pages take one more round trip, or two if the cut spans nodes, and usually a round of proofs then. A scan's first page involves a third of the nodes.
 - A read that spans nodes waits for the most lagging one, and for a leader of each base range in which their cursors differ. After three waits of `request_timeout` it is `Unavailable`.
 - Such reads go to few nodes, not to the replica that caches each partition.
+
+## Conditions of the open cases
+
+- **A scan of several pages omits or repeats a row that moves between its view partitions.** Scans that outlast `max_staleness` or lose a snapshot, which get a warning. Without one: token ranges that several clients divide, that have `LIMIT`, or that one client reads twice; and a client's scans after one that it left unfinished, until it pauses for 10 minutes. `export` only with `--scan-view`, or without `SELECT` on the base table.
+- **A read with `IN` is told to start again although no row has crossed a page's end.** Reads that outlast `max_staleness` or lose a node, if the replicas' history does not reach back to the previous page, and the earlier rows have changed and are over 250,000 or their snapshot is gone.

@@ -21,3 +21,7 @@ The offset is the connector's only state. Without a layout in it, keys get the c
 
 The plugin of 0.4.0 uses the current names, and commits offsets without the layout. A return to it after a rename therefore changes all keys, and a second upgrade does not restore them.
 `KeyLayoutTest.renamedKeySurvivesARollbackOfThePlugin` is expected to fail; it supplies such an offset, and does not run that plugin. No fix was tried: the released plugin cannot change, and its records already have the other keys.
+
+## Conditions of the open cases
+
+- **A row gets another Kafka key, so its changes can be out of order, and compaction keeps the old one.** A key column or its type that is altered before the connector has committed an offset with this release, before its offsets are reset, or before a return to the plugin of 0.4.0. A second upgrade does not restore the keys.

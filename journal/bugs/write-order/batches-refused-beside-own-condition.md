@@ -37,3 +37,7 @@ The batches are refused as before if they conflict with the conditional one: in 
 C's condition then reads G in another partition, and W follows C. So W, Z, G, C is a cycle, and W's partitions show nothing of G, because a conditional batch has no order votes.
 
 **Untried:** giving conditional batches such votes, so that they pass on what they follow. A conditional batch that is itself late in a list would still have to count as foreign.
+
+## Conditions of the open cases
+
+- **About a third of one session's awaited logged batches are `Invalid`.** Threads that share a session and a row, if one thread's batches have a condition on any row, and all append to one list, or set one column and their own element.

@@ -19,3 +19,7 @@ A write with its own timestamp counts as one to every element.
 `lateBatchSucceedsAfterAnotherClientHasSetAnotherElement` is their control.
 
 **Untried:** hashing the column id and the row with each key, which changes the outcome of log entries.
+
+## Conditions of the open cases
+
+- **A late logged batch is `Invalid` although another write has changed only other elements.** A batch that names that write's key in another map, set or row of the partition, or edits any list if that write does too; any element write with `USING TIMESTAMP` to the same column.

@@ -16,3 +16,7 @@ Exempting collections would leave the wrong answer, which is itself an append.
 **Other attempts.** An evicted higher timestamp alone refused writes at old event times, which `ChallengedWriteTest` covers. Voting the part of a logged batch as late ended the last 2 wrong histories of 1,500, but refused 55 of 1,206 awaited batches, against 2 of 903.
 
 **Tests.** `PipelinedHistoryTest.appendOfAStockDriverPrecedesWhatFollowedItsEvictedOvertake` and `batchOfAStockDriverPrecedesWhatFollowedItsEvictedOvertake`, which are expected to fail.
+
+## Conditions of the open cases
+
+- **A pipelined write follows another client's write that has followed its own client's next one.** Drivers without the client jar, if that next write sets other cells of the row, and the first is late by 2,048 rows of its range.

@@ -81,3 +81,8 @@ A [retry policy](gocql-retries-stopped-batch.md) and a [truncation](gocql-specul
 **Tests.** `SpeculativeBatchTest`, whose `awaitedBatchIsRepeatedAfterAStep` and `equalWritesOfTwoGoroutinesAreNotChallenged` are expected to fail; `RequestTrackerTest.firstBatchOfGocqlIsIssuedAtItsTimestampButNotBeforeItsConnection`; the tests of `ChallengedWriteTest` for blocking drivers and batches, with two expected failures; `RequestTrackerTest.batchOfGocqlIsChallengedOnlyIfItsClockIsSlow` and `challengeOfGocqlConfirmsOnlyOneRequest`.
 
 **Cost.** For gocql and drivers that send no name, after `upgrade --finalize`: a single write that repeats its own recent values while another client changes those cells takes two more round trips. Two clients of 64 goroutines on one row reached 3,300 to 4,200 writes/s, against 17,100 with 0.4.0. A batch times out if it meets any challenge with a correct clock.
+
+## Conditions of the open cases
+
+- **A speculative execution replaces a later write.** gocql: a batch that is late by under 50 ms or was sent while the answer to its first execution was in transit, a batch on a connection without a recent timely request, if its clock is fast or its first execution was as late, a logged batch on a busy machine, an execution that 2,048 writes of its range overtake, or one whose resend is late too.
+- **A batch gets `WriteTimeout` as a possible speculative execution.** gocql and drivers that send no name: a batch that is over 50 ms late while another client writes its cells, if an equal batch from its address was unfinished or 2,048 writes of its range overtake it, or if its clock is slow and it is the first on a connection that was open before an equal batch, even if that one has been answered. Without a delay, a repeated batch after a backward step of its clock, for about 20 s.

@@ -17,3 +17,7 @@ With the real driver, 0 of 24 trials then restored a row. None of 108 equal writ
 The stock Java driver has a similar gap: see [late attempts](../../design/late-attempts.md).
 
 **Tests.** `ChallengedWriteTest.blockingSpeculationOnANewConnectionRestoresNoTruncatedRow`; `blockingSpeculationOfAFastClockRestoresNoTruncatedRow` is expected to fail.
+
+## Conditions of the open cases
+
+- **A speculative execution can restore a row after a `TRUNCATE` or drop.** The stock Java driver, if the execution is late by under 2 s and neither its connection nor its range has had a recent timely request of the session. gocql on a connection without a recent timely request, if its clock is fast, its first execution was as late, or 2,048 writes of its range overtake it.

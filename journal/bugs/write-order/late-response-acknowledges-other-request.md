@@ -77,3 +77,7 @@ History 2 needs the free ids to be used up between the timer and the read. The d
 
 **Cost.** Only for this driver before 3.26: a busy connection gets no response between 8 and 12 s after its request, nor until that id's turn has passed. Its queued writes mostly run even after it has closed, and at a low priority they start after 50 s instead of failing. It is closed if the client's kernel acknowledges nothing for 9 s, or for as little as 1 s while responses are slow.
 Single writes of the Python and Node drivers wait for 6 s, not 8. `COPY FROM` of 400,000 rows with six processes took 17 s, against 19 s before (one run each).
+
+## Conditions of the open cases
+
+- **A request gets another's response: a read returns other rows, and a write is acknowledged early, and lost if it is never sent or then fails.** The Python driver before 3.26, with hundreds of requests in flight, if one times out while its response is unread: after a blocking callback, on a saturated client, behind a relay that buffers for seconds, or rarely after a node's pause or on a link that loses only large packets and cuts its input between two requests. [No server can exclude it](#what-no-server-can-prevent).

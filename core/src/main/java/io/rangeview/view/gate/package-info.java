@@ -28,6 +28,9 @@
  *   <li>I8. A view replica answers only if all its segments are complete, exact and recently proven ({@code ViewGate},
  *       {@code ViewReader}).
  * </ul>
+ *
+ * <p>A {@code SERIAL} read waits 1.3 s for its proofs, and writes yield to it only while the event loops are saturated.
+ * A replica that falls back to catch-up is unreadable until all its feeds are live again.
  */
 @NullMarked
 package io.rangeview.view.gate;
