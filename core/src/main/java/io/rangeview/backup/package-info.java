@@ -20,21 +20,21 @@
  * opens its snapshots. If the running batches need longer, later attempts delay them for up to 8 s. After 40 such
  * attempts the backup fails. Schema statements do not delay it.
  *
- * <p>Every few minutes the job checks that the files of a series and the row files of its backup still exist. If one is
- * lost, it takes a backup, and {@code backup --list} shows a gap from that file until it is put back. For earlier role
- * files, or without the job, only {@code restore --verify-only} finds that. The cluster also keeps the last 4,096
- * unarchived changes of roles. A time before those can be restored only with {@code --table}. If roles change while the
- * metadata leader has no cluster time (docs/operations.md), the same holds between the adjacent changes of the
- * metadata, such as two rounds.
+ * <p>Every few minutes the archive job checks that the files of a series and the row files of its backup still exist.
+ * If one is lost, it takes a backup, and {@code backup --list} shows a gap from that file until it is put back. For
+ * earlier role files, or without the job, only {@code restore --verify-only} finds that. The cluster also keeps the
+ * last 4,096 unarchived changes of roles. A time before those can be restored only with {@code --table}. If roles
+ * change while the metadata leader has no cluster time (docs/operations.md), the same holds between the adjacent
+ * changes of the metadata, such as two rounds.
  *
  * <p>An existing user type must start with the backup's fields. If one was renamed since, give it its old name for the
  * restore. It may have more fields only where {@code ALTER TYPE} could add them, so not in a partition key.
  * {@code recover-range} fails a restore that has begun to load rows.
  *
  * <ul>
- *   <li>No write that was sent later. The exception is one within 250 ms that a batch in flight at TIME follows in its
- *       partition, so choose a second before a mistake. A schema change of those 250 ms is included only if such a
- *       batch needs it, or its rows have a type that gets a field.
+ *   <li>A restored time has no write that was sent later. The exception is one within 250 ms that a batch in flight at
+ *       TIME follows in its partition, so choose a second before a mistake. A schema change of those 250 ms is included
+ *       only if such a batch needs it, or its rows have a type that gets a field.
  * </ul>
  *
  * <p>A time outside the archive is refused, and the error names the restorable intervals. A time is also refused if it
@@ -45,6 +45,8 @@
  *
  * <p>The nodes sort the changes since the preceding backup in {@code scratch/} of their data directories, at most four
  * ranges at a time each, and then load each row once.
+ *
+ * <h2>Undrop</h2>
  *
  * <p>It overwrites no row: {@code --keyspace} replaces no table, and {@code --table} only an empty one with the same
  * columns, whose options and views it keeps. If a client writes to that table during the command, {@code undrop} moves

@@ -51,8 +51,7 @@
  * </table>
  *
  * <p>A request within the fixed limits runs if it is alone in its account, even beyond the account's limit. Where
- * several such requests would not fit the heap, a write goes first, and reads take turns or get {@code Overloaded}. If
- * clients get {@code Overloaded} for lack of memory,
+ * several such requests would not fit the heap, a write goes first, and reads take turns or get {@code Overloaded}.
  */
 @NullMarked
 package io.rangeview.memory;

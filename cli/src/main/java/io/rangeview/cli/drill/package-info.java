@@ -23,7 +23,7 @@
  *       <td>No failed read
  * </table>
  *
- * <p>All take {@code --directory}, {@code --cpus}, {@code --ranges}, {@code --shards}, {@code --sites},
+ * <p>All drills take {@code --directory}, {@code --cpus}, {@code --ranges}, {@code --shards}, {@code --sites},
  * {@code --set KEY=VALUE} and {@code --jvm-option}. A {@code --rate} in percent is a share of the peak, which the drill
  * measures first.
  */

@@ -128,7 +128,8 @@
  * {@code export --spreadsheet} prevents that. It writes a byte order mark, and all values but dates, booleans and
  * shorter numbers as {@code ="00150"}: a formula that holds only the text. Text with a control character or over 255
  * characters does not fit in one, and is written as above. {@code import} reads such a file back, but other programs do
- * not. It is tested with LibreOffice 7.4, not with Excel. That
+ * not. It is tested with LibreOffice 7.4, not with Excel. That version ignores the byte order mark, so choose UTF-8 in
+ * its dialog.
  *
  * <h2>Keeping TTLs</h2>
  *

@@ -149,9 +149,9 @@
  *       normally within seconds. After {@code max_staleness} without that, the page is like one whose snapshot is lost.
  * </ul>
  *
- * <p>Do not change such a value and the row's clustering key in the view with one write. Until the view has that write,
- * a paged read or one of over 1 MiB returns the older row. If base replicas no longer hold its value, the page is
- * {@code Unavailable}, or {@code Invalid} if it is not the first.
+ * <p>Do not change a referenced value and the row's clustering key in the view with one write. Until the view has that
+ * write, a paged read or one of over 1 MiB returns the older row. If base replicas no longer hold its value, the page
+ * is {@code Unavailable}, or {@code Invalid} if it is not the first.
  *
  * <h2>What a read promises</h2>
  *
