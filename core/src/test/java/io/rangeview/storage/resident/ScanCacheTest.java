@@ -13,6 +13,7 @@ import io.rangeview.storage.Scan;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
