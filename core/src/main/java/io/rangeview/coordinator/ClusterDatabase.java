@@ -2,6 +2,10 @@ package io.rangeview.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.schema.Table;
+import org.jspecify.annotations.Nullable;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
+import io.rangeview.coordinator.subscription.PartitionChanges;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
@@ -318,6 +322,18 @@ public final class ClusterDatabase implements Database {
         return readRouter
                 .startRead(layout.getRange(request.cursor().firstToken()), new RangeRequest.ChangeRead(request))
                 .thenApply(result -> requireNonNull(result));
+    }
+
+    @Override
+    public CompletableFuture<PartitionChanges> readPartitionChanges(
+            Table view, ReadRequest request, @Nullable SubscriptionCursor cursor) {
+        if (getMetadata().features().activeVersion() < FeatureVersions.DATA_PATH) {
+            return CompletableFuture.failedFuture(new RequestException(
+                    RequestException.Kind.INVALID,
+                    "A subscription needs feature version " + FeatureVersions.DATA_PATH
+                            + "; run 'rangeview upgrade --finalize'"));
+        }
+        return readRouter.getSubscriptionReader().readChanges(view, request, cursor);
     }
 
     @Override

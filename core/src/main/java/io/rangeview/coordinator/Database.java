@@ -1,5 +1,8 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.schema.Table;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
+import io.rangeview.coordinator.subscription.PartitionChanges;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
@@ -179,6 +182,18 @@ public interface Database {
     default void scheduleTask(long delayNanos, Runnable task) {}
     /** Reads the next changes of one range of a table that has a change stream. */
     CompletableFuture<ReadResult> readChanges(ChangeRequest request);
+
+    /**
+     * Continues a subscription to one partition of {@code view}, or starts it without a {@code cursor}. If that is at its end, it first waits up to 1 s for
+     * a change. A failure of the cursor's replica can add a second request timeout. It needs feature version 8.
+     *
+     * @param view has no {@linkplain io.rangeview.table.row.ViewFunction#needsKeySuffix key suffix}
+     * @param request has the keys of all rows of the partition, and selects no value that can be a base reference
+     */
+    default CompletableFuture<PartitionChanges> readPartitionChanges(
+            Table view, ReadRequest request, @Nullable SubscriptionCursor cursor) {
+        throw new UnsupportedOperationException("this database has no subscriptions");
+    }
 
     /** Releases the {@link ReadResult#snapshotIds} of a result, without waiting. If that fails, they expire. */
     default void releaseSnapshots(List<SnapshotId> snapshotIds) {}

@@ -33,6 +33,7 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
     public int getWeightBytes() {
         if (request instanceof RangeRequest.SchemaBarrier
                 || request instanceof RangeRequest.CutPaging
+                || request instanceof RangeRequest.WatchPoll
                 || request instanceof RangeRequest.SnapshotRelease) {
             return 0;
         }
@@ -48,6 +49,7 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
     @Override
     public @Nullable ReadRequest findViewRead() {
         return request instanceof RangeRequest.ViewRead
+                        || request instanceof RangeRequest.WatchRead
                         || request instanceof RangeRequest.CutSeal
                         || request instanceof RangeRequest.CutPaging
                 ? findRead()
@@ -60,9 +62,12 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
         if (read != null && !read.snapshotIds().isEmpty()) {
             return read.snapshotIds().getFirst().nodeId();
         }
-        return request instanceof RangeRequest.SnapshotRelease release
-                ? release.snapshotId().nodeId()
-                : ShardRuntime.NO_NODE;
+        return switch (request) {
+            case RangeRequest.SnapshotRelease release -> release.snapshotId().nodeId();
+            case RangeRequest.WatchRead watch -> watch.position() == null ? ShardRuntime.NO_NODE : watch.position().nodeId();
+            case RangeRequest.WatchPoll poll -> poll.positions().getFirst().nodeId();
+            default -> ShardRuntime.NO_NODE;
+        };
     }
 
     @Override
@@ -82,6 +87,9 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
 
     @Override
     public RangeRequest createRequest(boolean isRecentProofRequired) {
+        if (isRecentProofRequired && request instanceof RangeRequest.WatchRead watch) {
+            return new RangeRequest.WatchRead(watch.read(), watch.position(), true);
+        }
         return isRecentProofRequired && request instanceof RangeRequest.ViewRead viewRead
                 ? new RangeRequest.ViewRead(viewRead.read(), true)
                 : request;
@@ -101,6 +109,7 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
         return switch (request) {
             case RangeRequest.BaseRead baseRead -> baseRead.read();
             case RangeRequest.ViewRead viewRead -> viewRead.read();
+            case RangeRequest.WatchRead watch -> watch.read();
             case RangeRequest.CutPaging paging -> paging.read();
             case RangeRequest.CutSeal seal -> seal.read();
             case RangeRequest.ReferenceRead referenceRead -> referenceRead.viewRead();

@@ -2,6 +2,7 @@ package io.rangeview.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.coordinator.subscription.SubscriptionReader;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.message.RangeRequest;
@@ -57,6 +58,7 @@ final class ReadRouter {
     private final BucketMemory bucketMemory;
     private final ReferenceMemory referenceMemory;
     private final MemoryQueue keyChangeMemory;
+    private final SubscriptionReader subscriptionReader;
 
     ReadRouter(
             MetadataService metadataService,
@@ -72,6 +74,15 @@ final class ReadRouter {
         this.keyChangeMemory = new MemoryQueue(memory.getAccount(MemoryUse.KEY_CHANGE_LISTS));
         this.referenceMemory = new ReferenceMemory(
                 memory.getAccount(MemoryUse.REFERENCED_VALUES), memory.getAccount(MemoryUse.WAITING_VIEW_ROWS));
+        this.subscriptionReader = new SubscriptionReader(
+                firstShard.runtime(),
+                layout,
+                this::startRead,
+                request -> readWhenSynchronized(request, MAX_CLOCK_POLL_COUNT, CompletableFuture::completedFuture));
+    }
+
+    SubscriptionReader getSubscriptionReader() {
+        return subscriptionReader;
     }
 
     CompletableFuture<ReadResult> readRows(ReadRequest plannedRequest) {

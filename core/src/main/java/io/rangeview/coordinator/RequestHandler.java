@@ -94,6 +94,17 @@ final class RequestHandler {
                                 isRecentProofRequired,
                                 deadlineNanos,
                                 reply -> done.accept(checkViewPlan(read, reply))));
+            case RangeRequest.WatchRead watch ->
+                admitRead(
+                        callback,
+                        done -> viewReader.readWatchedPartition(
+                                watch.read(),
+                                watch.position(),
+                                range,
+                                watch.isRecentProofRequired(),
+                                deadlineNanos,
+                                reply -> done.accept(checkViewPlan(watch.read(), reply))));
+            case RangeRequest.WatchPoll poll -> callback.accept(viewReader.pollWatches(poll.positions()));
             case RangeRequest.CutSeal(ReadRequest read, List<Long> cursors) ->
                 admitRead(callback, done -> viewReader.sealCut(read, cursors, deadlineNanos, done));
             case RangeRequest.ChangeRead(ChangeRequest read) ->

@@ -1,5 +1,6 @@
 package io.rangeview.coordinator;
 
+import io.rangeview.schema.KeyRange;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.coordinator.message.RangeRequest;
@@ -36,6 +37,7 @@ final class RequestValidator {
             case RangeRequest.Write write -> validateWrite(write, range, layout, schema);
             case RangeRequest.BaseRead(ReadRequest read) -> validateRead(read, range, layout);
             case RangeRequest.ViewRead viewRead -> validateViewRead(viewRead.read(), range, layout);
+            case RangeRequest.WatchRead watchRead -> validateWatchRead(watchRead.read(), range, layout);
             case RangeRequest.CutSeal(ReadRequest read, List<Long> cursors) ->
                 require(
                         read.snapshotIds().size() == 1 && cursors.size() == layout.rangeCount(),
@@ -49,7 +51,7 @@ final class RequestValidator {
                         "it selects a column that does not exist");
             case RangeRequest.CellRead read -> read.cells().forEach(cell -> validateBaseKey(read, cell.baseKey()));
             case RangeRequest.CurrentRowRead read -> validateCurrentRowRead(read, range, layout, schema);
-            case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _, RangeRequest.SnapshotRelease _ -> {}
+            case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _, RangeRequest.SnapshotRelease _, RangeRequest.WatchPoll _ -> {}
         }
     }
 
@@ -58,6 +60,15 @@ final class RequestValidator {
         require(!readsCut || !read.snapshotIds().isEmpty(), "it lacks the snapshot of its cut");
         validateRead(
                 read, readsCut ? layout.getRange(RowKeys.getToken(read.keys().start())) : range, layout);
+    }
+
+    private static void validateWatchRead(ReadRequest read, int range, RangeLayout layout) {
+        validateRead(read, range, layout);
+        require(
+                read.keys().start().length > RowKeys.TOKEN_PREFIX_BYTES
+                        && read.keys().equals(KeyRange.ofPrefix(read.keys().start())),
+                "its keys are not one partition");
+        require(read.rowLimit() > 0, "its row limit is 0");
     }
 
     private static void validateRead(ReadRequest read, int range, RangeLayout layout) {

@@ -50,6 +50,8 @@ public enum MemoryUse {
     CUT_ROWS(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 30),
     /** Long lists of a view's key changes, from the request for them until a page has evaluated them. */
     KEY_CHANGE_LISTS(Group.READS, Scope.NODE, Reaction.WAIT, 0, 15),
+    /** The changed keys and the future expiries of the view partitions that have subscribers. */
+    PARTITION_WATCHES(Group.READS, Scope.NODE, Reaction.EVICT, 0, 15),
     MEDIUM_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 4, 45),
     /** Large rows while functions are applied to them. */
     DECODED_REPLIES(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 45),

@@ -249,6 +249,7 @@ final class Shard {
                 gate,
                 shared.viewControl(),
                 shared.memory().getAccount(MemoryUse.CUT_ROWS),
+                shared.memory().getAccount(MemoryUse.PARTITION_WATCHES),
                 connectivity::isIsolated);
         this.replayMonitor = new ReplayMonitor(runtime, this::getMetadata, replicas);
         var recoveryGate = new RecoveryGate(

@@ -27,7 +27,7 @@ import java.util.UUID;
  * code, which has only zero bytes, by 0x00 for the zero-length value and by 0x01 for the value that has the code, if any.
  */
 final class ComparableEncoding {
-    private static final long SIGN_BIT_OF_EACH_BYTE = 0x8080808080808080L;
+    static final long SIGN_BIT_OF_EACH_BYTE = 0x8080808080808080L;
 
     private ComparableEncoding() {}
 
@@ -45,7 +45,7 @@ final class ComparableEncoding {
     }
 
     /** Returns 0 if the type has no zero-length value, or encodes it as a byte string. No longer code starts with these zeros. */
-    private static int getLowestCodeLength(ScalarType type) {
+    static int getLowestCodeLength(ScalarType type) {
         return switch (type) {
             case BOOLEAN -> 1;
             case FLOAT, INT, VARINT -> Integer.BYTES;

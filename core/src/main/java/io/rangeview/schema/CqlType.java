@@ -30,7 +30,7 @@ public sealed interface CqlType permits ScalarType, CollectionType, CompositeTyp
 
     /**
      * Writes bytes whose unsigned order is that of {@link #compare}. No encoding is a prefix of another, so
-     * encodings can be concatenated. They are never decoded.
+     * encodings can be concatenated. {@link ComparableDecoding} reads them.
      */
     void writeComparable(byte[] value, KeyEncoding encoding, ByteWriter writer);
 

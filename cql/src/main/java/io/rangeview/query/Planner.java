@@ -1,5 +1,6 @@
 package io.rangeview.query;
 
+import io.rangeview.query.read.SubscriptionPlan;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
@@ -87,7 +88,8 @@ final class Planner {
             if (virtualKeyspaces.contains(select.table().keyspace())) {
                 throw QueryException.createInvalid("system table " + select.table() + " has no change stream");
             }
-            return new ChangesPlan(select, schema, SchemaLookup.getTable(schema, select.table()));
+            Table table = SchemaLookup.getTable(schema, select.table());
+            return table.isView() ? new SubscriptionPlan(select, schema, table) : new ChangesPlan(select, schema, table);
         }
         if (!virtualKeyspaces.contains(select.table().keyspace())) {
             return new SelectPlan(select, schema, SchemaLookup.getTable(schema, select.table()));

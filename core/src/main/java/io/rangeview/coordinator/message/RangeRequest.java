@@ -1,5 +1,7 @@
 package io.rangeview.coordinator.message;
 
+import io.rangeview.request.subscription.WatchPosition;
+import org.jspecify.annotations.Nullable;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
@@ -27,6 +29,8 @@ public sealed interface RangeRequest extends Encodable {
     int CHANGE_READ_TAG = 16;
     int CUT_SEAL_TAG = 17;
     int CUT_PAGING_TAG = 19;
+    int WATCH_READ_TAG = 20;
+    int WATCH_POLL_TAG = 21;
 
     /**
      * A write for the leader.
@@ -63,6 +67,33 @@ public sealed interface RangeRequest extends Encodable {
         public void writeTo(ByteWriter writer) {
             read.writeTo(writer.writeByte(VIEW_READ_TAG));
             writer.writeBoolean(isRecentProofRequired);
+        }
+    }
+
+    /**
+     * Returns a {@link io.rangeview.request.subscription.WatchResult} through the freshness gate. It needs feature version 8.
+     *
+     * @param read has the keys of all rows of one stored partition
+     * @param position null to start a subscription
+     */
+    record WatchRead(ReadRequest read, @Nullable WatchPosition position, boolean isRecentProofRequired)
+            implements RangeRequest {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            read.writeTo(writer.writeByte(WATCH_READ_TAG));
+            writer.writeBoolean(position != null);
+            if (position != null) {
+                position.writeTo(writer);
+            }
+            writer.writeBoolean(isRecentProofRequired);
+        }
+    }
+
+    /** Asks the one node of all {@code positions}, of any ranges, which of them have changes. It needs feature version 8. */
+    record WatchPoll(List<WatchPosition> positions) implements RangeRequest {
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(WATCH_POLL_TAG).writeList(positions, WatchPosition::writeTo);
         }
     }
 
@@ -153,6 +184,12 @@ public sealed interface RangeRequest extends Encodable {
             case BASE_READ_TAG -> new BaseRead(ReadRequest.readFrom(reader));
             case CHANGE_READ_TAG -> new ChangeRead(ChangeRequest.readFrom(reader));
             case VIEW_READ_TAG -> new ViewRead(ReadRequest.readFrom(reader), reader.readBoolean());
+            case WATCH_READ_TAG ->
+                new WatchRead(
+                        ReadRequest.readFrom(reader),
+                        reader.readBoolean() ? WatchPosition.readFrom(reader) : null,
+                        reader.readBoolean());
+            case WATCH_POLL_TAG -> new WatchPoll(reader.readList(WatchPosition::readFrom));
             case CUT_SEAL_TAG -> new CutSeal(ReadRequest.readFrom(reader), reader.readList(ByteReader::readVarLong));
             case CUT_PAGING_TAG ->
                 new CutPaging(

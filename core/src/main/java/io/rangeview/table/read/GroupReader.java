@@ -54,9 +54,20 @@ public final class GroupReader {
         this.request = request;
         this.meter = meter;
         this.sum = new GroupSum(view);
+        this.readSeconds = computeReadSeconds(view, request);
+        this.lastSeconds = computeLastSeconds(view, request);
+    }
+
+    /** Returns the second whose totals {@code request} gets. */
+    public static long computeReadSeconds(Table view, ReadRequest request) {
         long minSeconds = request.nowSeconds() - computeMaxLagSeconds(view, request);
-        this.readSeconds = Math.clamp(request.provenSeconds(), minSeconds, request.nowSeconds());
-        this.lastSeconds = Math.max(readSeconds, minSeconds + request.uncertaintySeconds());
+        return Math.clamp(request.provenSeconds(), minSeconds, request.nowSeconds());
+    }
+
+    /** Returns the last second that those totals may have to include. */
+    public static long computeLastSeconds(Table view, ReadRequest request) {
+        long minSeconds = request.nowSeconds() - computeMaxLagSeconds(view, request);
+        return Math.max(computeReadSeconds(view, request), minSeconds + request.uncertaintySeconds());
     }
 
     /** Reads the first groups of {@code request}, without admission. */

@@ -142,16 +142,21 @@ public final class ReadThrottle {
 
         /** Calls {@link RowReader#readRows}, and counts the result until the task's callback runs. */
         public ReadResult readRows(StoreReader snapshot, ReadRequest request, List<String> warnings) {
-            return readRows(snapshot, request, warnings, false);
+            return countResult(readRows(snapshot, request, warnings, false));
+        }
+
+        /** As {@link #readRows}, for a part of a result that the caller passes to {@link #countResult}. */
+        public ReadResult readUncountedRows(StoreReader snapshot, ReadRequest request) {
+            return readRows(snapshot, request, List.of(), false);
         }
 
         /** As {@link #readRows}, but a scan avoids retaining its snapshot where it can end between two partitions. */
         public ReadResult readBaseRows(StoreReader snapshot, ReadRequest request) {
-            return readRows(
+            return countResult(readRows(
                     snapshot,
                     request,
                     List.of(),
-                    request.retention() != SnapshotRetention.NEVER && RowReader.isForwardScan(request));
+                    request.retention() != SnapshotRetention.NEVER && RowReader.isForwardScan(request)));
         }
 
         /** Reads and discards the first rows of {@code request}, and returns whether no keys remain. */
@@ -164,9 +169,8 @@ public final class ReadThrottle {
         private ReadResult readRows(
                 StoreReader snapshot, ReadRequest request, List<String> warnings, boolean prefersWholePartitions) {
             ByteWriter buffer = Objects.requireNonNullElseGet(spareBuffers.poll(), ByteWriter::new);
-            ReadResult result;
             try {
-                result = aggregateView != null
+                return aggregateView != null
                         ? new GroupReader(snapshot, aggregateView, request, meter).readGroups(warnings, buffer)
                         : RowReader.readRows(
                                 snapshot,
@@ -180,7 +184,6 @@ public final class ReadThrottle {
                     spareBuffers.offer(buffer);
                 }
             }
-            return countResult(result);
         }
 
         /** Makes {@link #readRows} add up the partial rows of {@code view}. */

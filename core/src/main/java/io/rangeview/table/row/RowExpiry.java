@@ -1,5 +1,6 @@
 package io.rangeview.table.row;
 
+import java.util.stream.LongStream;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.Encodable;
@@ -170,6 +171,23 @@ public final class RowExpiry implements Encodable {
                 Arrays.stream(cell.elementExpirySeconds()).forEach(checker);
             }
         }
+    }
+
+    /** Returns the first second after {@code afterSeconds} at which a read sees the row with {@code record} differently, or 0. It advances {@code record}. */
+    public static long findNextChangeSeconds(ByteReader record, long afterSeconds) {
+        RowExpiry expiry = CellSection.readExpiry(record.readVarInt(), record);
+        if (expiry == null) {
+            return 0;
+        }
+        LongStream rowSeconds = LongStream.of(
+                expiry.rowStartSeconds, expiry.rowExpirySeconds, expiry.keyStartSeconds, expiry.keyEndSeconds);
+        LongStream cellSeconds = expiry.cells.stream()
+                .flatMapToLong(cell -> LongStream.concat(
+                        LongStream.of(cell.expiresAtSeconds()), Arrays.stream(cell.elementExpirySeconds())));
+        return LongStream.concat(rowSeconds, cellSeconds)
+                .filter(seconds -> seconds > afterSeconds)
+                .min()
+                .orElse(0);
     }
 
     boolean isRowEverVisible() {

@@ -3,6 +3,7 @@ package io.rangeview.view.gate;
 import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.view.watch.WatchedRead;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.SnapshotId;
@@ -35,6 +36,7 @@ final class GatedRead {
     private static final long OPTIONAL_PROOF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Environment environment;
+    private final @Nullable WatchedRead watchedRead;
     private final long deadlineNanos;
     private final Consumer<Reply> callback;
     private ProofRequirement requirement;
@@ -51,10 +53,14 @@ final class GatedRead {
             ViewReplicaControl control,
             BooleanSupplier isIsolated) {}
 
-    /** @param deadlineNanos the coordinator's, after which no worker starts the read */
-    GatedRead(Environment environment, ProofRequirement requirement, long deadlineNanos, Consumer<Reply> callback) {
+    /**
+     * @param watchedRead null unless the read belongs to a subscription
+     * @param deadlineNanos the coordinator's, after which no worker starts the read
+     */
+    GatedRead(Environment environment, ProofRequirement requirement, @Nullable WatchedRead watchedRead, long deadlineNanos, Consumer<Reply> callback) {
         this.environment = environment;
         this.requirement = requirement;
+        this.watchedRead = watchedRead;
         this.deadlineNanos = deadlineNanos;
         this.callback = callback;
     }
@@ -81,7 +87,7 @@ final class GatedRead {
     }
 
     private void readSnapshot() {
-        environment.snapshotReader().readNewSnapshot(requirement, deadlineNanos, this::handleOutcome);
+        environment.snapshotReader().readNewSnapshot(requirement, watchedRead, deadlineNanos, this::handleOutcome);
     }
 
     private void handleOutcome(ViewSnapshotReader.Outcome outcome) {

@@ -1,5 +1,6 @@
 package io.rangeview.view.gate;
 
+import io.rangeview.view.watch.PartitionWatches;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.view.paging.FrameRecorders;
@@ -42,11 +43,13 @@ public final class ViewGate {
     private final MoveHistory moveHistory = new MoveHistory();
     private final FrameRecorders frameRecorders = new FrameRecorders();
     private final ReclaimableSnapshots reclaimableSnapshots = new ReclaimableSnapshots();
+    private final PartitionWatches partitionWatches;
 
     private record ViewShard(int viewId, int shardIndex) {}
 
     public ViewGate(int shardCount) {
         this.shardCount = shardCount;
+        this.partitionWatches = new PartitionWatches(shardCount);
     }
 
     public GateStatus getStatus(int viewId, int viewRange) {
@@ -99,6 +102,10 @@ public final class ViewGate {
 
     public FrameRecorders getFrameRecorders() {
         return frameRecorders;
+    }
+
+    public PartitionWatches getPartitionWatches() {
+        return partitionWatches;
     }
 
     public MoveHistory getMoveHistory() {

@@ -4,6 +4,8 @@ import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 import static io.rangeview.view.gate.ProofRequirement.WARNING_PROOF_AGE_NANOS;
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.request.subscription.WatchPosition;
+import io.rangeview.view.watch.WatchedRead;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.memory.MemoryAccount;
@@ -54,6 +56,7 @@ public final class ViewReader {
     private final RetainedSnapshots retainedSnapshots;
     private final ViewSnapshotReader snapshotReader;
     private final GatedRead.Environment environment;
+    private final MemoryAccount watchMemory;
 
     /** The arguments of {@link #readView}, and the view's {@code max_staleness}. */
     private record ViewRead(
@@ -77,10 +80,12 @@ public final class ViewReader {
             ViewGate gate,
             ViewReplicaControl control,
             MemoryAccount cutMemory,
+            MemoryAccount watchMemory,
             BooleanSupplier isIsolated) {
         this.runtime = runtime;
         this.shardMetadata = shardMetadata;
         this.gate = gate;
+        this.watchMemory = watchMemory;
         this.readThrottle = readThrottle;
         this.retainedSnapshots = new RetainedSnapshots(runtime, gate.getReclaimableSnapshots());
         this.snapshotReader = new ViewSnapshotReader(
@@ -101,20 +106,11 @@ public final class ViewReader {
             boolean isRecentProofRequired,
             long deadlineNanos,
             Consumer<Reply> callback) {
-        Schema schema = shardMetadata.get().schema();
-        Table view = schema.findTable(request.tableId());
-        if (view == null || view.view() == null) {
-            callback.accept(
-                    request.tableId() < schema.nextTableId()
-                            ? new Reply.Failure(RequestException.createStaleSchema(request.tableId()))
-                            : Reply.createUnavailable("its replica lacks schema version " + request.schemaVersion()));
+        Table view = findViewOrRefuse(request, callback);
+        if (view == null) {
             return;
         }
-        if (!view.hasCurrentFormat()) {
-            callback.accept(Reply.createUnavailable("the view is being upgraded from release 0.1.0"));
-            return;
-        }
-        long maxStalenessNanos = TimeUnit.MILLISECONDS.toNanos(view.view().maxStalenessMillis());
+        long maxStalenessNanos = TimeUnit.MILLISECONDS.toNanos(Schema.getMaxStalenessMillis(view));
         ViewRead read =
                 new ViewRead(request, viewRange, maxStalenessNanos, isRecentProofRequired, deadlineNanos, callback);
         if (request.retention() == SnapshotRetention.CUT_START) {
@@ -126,6 +122,69 @@ public final class ViewReader {
         } else {
             continuePage(read);
         }
+    }
+
+    /**
+     * As {@link #readView}, for a subscription to the stored partition that {@code request} reads. If {@code position} names this node, it accepts
+     * any lag within {@code max_staleness}, and its refusal is final, because another replica has to reset the subscriber.
+     */
+    public void readWatchedPartition(
+            ReadRequest request,
+            @Nullable WatchPosition position,
+            int viewRange,
+            boolean isRecentProofRequired,
+            long deadlineNanos,
+            Consumer<Reply> callback) {
+        boolean isOwnPosition = position != null && position.nodeId() == runtime.nodeId();
+        Consumer<Reply> replier = reply -> callback.accept(
+                isOwnPosition
+                                && reply instanceof Reply.Retry retry
+                                && retry.cause().getKind() == RequestException.Kind.UNAVAILABLE
+                        ? new Reply.Failure(retry.cause())
+                        : reply);
+        Table view = findViewOrRefuse(request, replier);
+        if (view == null) {
+            return;
+        }
+        WatchedRead watchedRead = WatchedRead.createRead(
+                runtime, gate.getPartitionWatches(), watchMemory, view, request.keys().start(), position);
+        if (watchedRead == null) {
+            RequestException cause = new RequestException(
+                    RequestException.Kind.OVERLOADED, "its replica has no memory for a further subscribed partition");
+            callback.accept(new Reply.Retry(cause, ShardRuntime.NO_NODE));
+            return;
+        }
+        long maxStalenessNanos = TimeUnit.MILLISECONDS.toNanos(Schema.getMaxStalenessMillis(view));
+        ViewRead read = new ViewRead(
+                request, viewRange, maxStalenessNanos, isRecentProofRequired && !isOwnPosition, deadlineNanos, replier);
+        readNewSnapshot(read, request, watchedRead, replier);
+    }
+
+    /** Returns, as the rows of a result, a bit set of the indexes of those {@code positions} that have changes. */
+    public Reply pollWatches(List<WatchPosition> positions) {
+        BitSet indexes = new BitSet();
+        for (int index = 0; index < positions.size(); index++) {
+            indexes.set(index, gate.getPartitionWatches().hasChanges(positions.get(index)));
+        }
+        return new Reply.Success(new ReadResult(0, indexes.toByteArray(), null, List.of()));
+    }
+
+    /** Returns null after it has passed a refusal to {@code callback}. */
+    private @Nullable Table findViewOrRefuse(ReadRequest request, Consumer<Reply> callback) {
+        Schema schema = shardMetadata.get().schema();
+        Table view = schema.findTable(request.tableId());
+        if (view == null || view.view() == null) {
+            callback.accept(
+                    request.tableId() < schema.nextTableId()
+                            ? new Reply.Failure(RequestException.createStaleSchema(request.tableId()))
+                            : Reply.createUnavailable("its replica lacks schema version " + request.schemaVersion()));
+            return null;
+        }
+        if (!view.hasCurrentFormat()) {
+            callback.accept(Reply.createUnavailable("the view is being upgraded from release 0.1.0"));
+            return null;
+        }
+        return view;
     }
 
     /** Advances the snapshot of a cut that {@code request} names to {@code cursors}, none of which is below its own. */
@@ -263,12 +322,17 @@ public final class ViewReader {
     }
 
     private void readNewSnapshot(ViewRead read, ReadRequest request, Consumer<Reply> callback) {
+        readNewSnapshot(read, request, null, callback);
+    }
+
+    private void readNewSnapshot(
+            ViewRead read, ReadRequest request, @Nullable WatchedRead watchedRead, Consumer<Reply> callback) {
         long maxProofAgeNanos = read.isRecentProofRequired()
                 ? Math.min(read.maxStalenessNanos(), PREFERRED_PROOF_AGE_NANOS)
                 : read.maxStalenessNanos();
         var requirement = new ProofRequirement(runtime, request, read.viewRange(), maxProofAgeNanos);
         boolean waitsIfStale = maxProofAgeNanos == read.maxStalenessNanos();
-        new GatedRead(environment, requirement, read.deadlineNanos(), callback).startRead(waitsIfStale);
+        new GatedRead(environment, requirement, watchedRead, read.deadlineNanos(), callback).startRead(waitsIfStale);
     }
 
     private void continuePage(ViewRead read) {

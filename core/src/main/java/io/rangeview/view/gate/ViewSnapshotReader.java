@@ -1,5 +1,6 @@
 package io.rangeview.view.gate;
 
+import io.rangeview.view.watch.WatchedRead;
 import io.rangeview.cluster.LocalSite;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.memory.MemoryAccount;
@@ -96,7 +97,7 @@ final class ViewSnapshotReader {
     }
 
     /** The read checks {@code requirement} again as it opens the snapshot. */
-    void readNewSnapshot(ProofRequirement requirement, long deadlineNanos, Consumer<Outcome> callback) {
+    void readNewSnapshot(ProofRequirement requirement, @Nullable WatchedRead watchedRead, long deadlineNanos, Consumer<Outcome> callback) {
         boolean startsCut = requirement.request().retention() == SnapshotRetention.CUT_START;
         boolean fillsCache = shouldFillCache(requirement);
         submitRead(
@@ -106,7 +107,7 @@ final class ViewSnapshotReader {
                 fillsCache && !startsCut,
                 read -> startsCut
                         ? openCut(requirement, fillsCache)
-                        : openAndReadSnapshot(requirement, fillsCache, read),
+                        : openAndReadSnapshot(requirement, watchedRead, fillsCache, read),
                 callback);
     }
 
@@ -197,7 +198,7 @@ final class ViewSnapshotReader {
     }
 
     /** Opens snapshots until the gate has not closed between its check and the opening. */
-    private WorkerResult openAndReadSnapshot(ProofRequirement requirement, boolean fillsCache, ReadThrottle.Read read) {
+    private WorkerResult openAndReadSnapshot(ProofRequirement requirement, @Nullable WatchedRead watchedRead, boolean fillsCache, ReadThrottle.Read read) {
         int viewId = requirement.request().tableId();
         while (true) {
             long closeCount = gate.getCloseCount();
@@ -207,6 +208,12 @@ final class ViewSnapshotReader {
             }
             long provenSeconds = requirement.computeProvenSeconds(status);
             ViewGenerations generations = gate.getGenerations(viewId);
+            if (watchedRead != null) {
+                watchedRead.prepareRead(
+                        requirement.request().withProvenSeconds(provenSeconds),
+                        closeCount,
+                        oldCloseCount -> gate.hasBuildStartedSince(viewId, requirement.viewRange(), oldCloseCount));
+            }
 
             ResidentSnapshot loopSnapshot = read.openSnapshotIfOnLoop();
             StoreSnapshot snapshot = loopSnapshot != null ? loopSnapshot : openSnapshot(fillsCache);
@@ -216,8 +223,11 @@ final class ViewSnapshotReader {
                 if (gate.getCloseCount() == closeCount) {
                     ReadRequest request =
                             advanceToCurrentSecond(requirement.request()).withProvenSeconds(provenSeconds);
-                    ReadResult result = read.readRows(
-                            generations.maskHiddenRows(rows), request, requirement.createWarnings(status));
+                    StoreReader visibleRows = generations.maskHiddenRows(rows);
+                    List<String> warnings = requirement.createWarnings(status);
+                    ReadResult result = watchedRead == null
+                            ? read.readRows(visibleRows, request, warnings)
+                            : watchedRead.readChanges(visibleRows, request, read, warnings);
                     if (request.requiresRetention(result)) {
                         retainedSnapshot = new ViewSnapshot(
                                 snapshot,

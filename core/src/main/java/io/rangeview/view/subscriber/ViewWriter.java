@@ -265,6 +265,7 @@ final class ViewWriter {
         writeStartNanos = runtime.getNowNanos();
         writtenSourceDelayNanos = queuedSourceDelayNanos;
         queuedSourceDelayNanos = NO_LIVE_ROWS;
+        gate.getPartitionWatches().startWrite(runtime.shardIndex(), batch);
         if (batch.isEmpty() || tryWriteOnLoop(batch)) {
             finishWrite(gateStates, batchCallbacks);
         } else {
@@ -297,6 +298,7 @@ final class ViewWriter {
 
     private void finishWrite(Map<Integer, GateState> gateStates, List<Runnable> batchCallbacks) {
         isWriting = false;
+        gate.getPartitionWatches().finishWrite(runtime.shardIndex(), spareWrites);
         spareWrites.clearOperations();
         writeEndMicros = runtime.clusterClock().getTimeMicros();
         gatePublisher.publishStates(gateStates, runtime.clusterClock());

@@ -50,12 +50,11 @@ public final class ChangesPlan implements Plan {
         this.table = table;
         this.streamId = ChangeStreams.getStreamId(schema, table);
         if (streamId == ChangeStreams.NO_STREAM) {
-            String advice =
-                    table.isView() ? "read that of its base table" : "start one with ALTER TABLE ... WITH cdc = true";
             throw new QueryException.MissingMetadata(
-                    QueryException.Kind.INVALID, table.getQualifiedName() + " has no change stream; " + advice);
+                    QueryException.Kind.INVALID, table.getQualifiedName() + " has no change stream; start one with ALTER TABLE ... WITH cdc = true");
         }
         checkClauses(statement);
+        checkRelations(statement);
         TermCompiler compiler = new TermCompiler(schema, table);
         this.valueColumns = selectValueColumns(statement, compiler);
         this.cursorTerm = compiler.compileTerm(statement.relations().getFirst().operand(), ScalarType.TEXT, CURSOR);
@@ -95,7 +94,7 @@ public final class ChangesPlan implements Plan {
         return resultColumns;
     }
 
-    private static void checkClauses(Statement.Select statement) {
+    static void checkClauses(Statement.Select statement) {
         if (statement.isJson()
                 || statement.isDistinct()
                 || !statement.groupBy().isEmpty()
@@ -104,6 +103,9 @@ public final class ChangesPlan implements Plan {
             throw QueryException.createUnsupported(
                     "JSON, DISTINCT, GROUP BY, ORDER BY and PER PARTITION LIMIT on a change stream");
         }
+    }
+
+    private static void checkRelations(Statement.Select statement) {
         Relation relation =
                 statement.relations().size() == 1 ? statement.relations().getFirst() : null;
         if (relation == null
@@ -116,7 +118,7 @@ public final class ChangesPlan implements Plan {
     }
 
     /** Every result has the key columns, so naming one has no effect. */
-    private static List<Column> selectValueColumns(Statement.Select statement, TermCompiler compiler) {
+    static List<Column> selectValueColumns(Statement.Select statement, TermCompiler compiler) {
         List<Column> columns =
                 statement.selectors().isEmpty() ? compiler.getTable().getColumns() : new ArrayList<>();
         for (Statement.Selector selector : statement.selectors()) {

@@ -1,0 +1,45 @@
+package io.rangeview.coordinator.subscription;
+
+import io.rangeview.codec.ByteReader;
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.DecodingException;
+import io.rangeview.request.subscription.WatchPosition;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a subscription continues. A forged cursor can only harm its own copy, because the statement names the partition and the columns.
+ *
+ * @param selectionHash identifies the view and the selected columns, so that a change of either causes a reset
+ * @param isAtEnd whether the next query should wait for a change
+ * @param positions one for each bucket
+ */
+public record SubscriptionCursor(long selectionHash, boolean isAtEnd, List<WatchPosition> positions) {
+    private static final int FORMAT = 0x51;
+
+    public String formatText() {
+        ByteWriter writer =
+                new ByteWriter().writeByte(FORMAT).writeLong(selectionHash).writeBoolean(isAtEnd);
+        writer.writeList(positions, WatchPosition::writeTo);
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.finishArray());
+    }
+
+    /** Returns null unless {@code text} is a result of {@link #formatText}. */
+    public static @Nullable SubscriptionCursor parseText(byte[] text) {
+        try {
+            ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(text));
+            if (reader.readByte() != FORMAT) {
+                return null;
+            }
+            SubscriptionCursor cursor = new SubscriptionCursor(
+                    reader.readLong(), reader.readBoolean(), reader.readList(WatchPosition::readFrom));
+            boolean isValid = !reader.hasRemaining()
+                    && cursor.positions.stream()
+                            .allMatch(position -> position.sequence() >= 0 && position.readSeconds() >= 0);
+            return isValid ? cursor : null;
+        } catch (DecodingException | IllegalArgumentException _) {
+            return null;
+        }
+    }
+}

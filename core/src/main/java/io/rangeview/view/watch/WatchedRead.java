@@ -1,0 +1,174 @@
+package io.rangeview.view.watch;
+
+import io.rangeview.codec.ByteWriter;
+import io.rangeview.memory.MemoryAccount;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.subscription.WatchPosition;
+import io.rangeview.request.subscription.WatchResult;
+import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Table;
+import io.rangeview.storage.StoreReader;
+import io.rangeview.table.read.GroupReader;
+import io.rangeview.table.read.ReadThrottle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** One read of a subscription on a replica. Each of its attempts calls {@link #prepareRead}, opens a snapshot, and calls {@link #readChanges}. */
+public final class WatchedRead {
+    private static final int MAX_RESULT_BYTES = 1 << 20;
+
+    /** Bounds the time for which a read holds the lock of its watch, which writes need. */
+    private static final int MAX_CHANGE_COUNT = 5000;
+
+    private final PartitionWatches watches;
+    private final PartitionWatch watch;
+    private final Table view;
+    private final long nodeId;
+    private final @Nullable WatchPosition position;
+    private long includedSequence;
+
+    private WatchedRead(
+            PartitionWatches watches, PartitionWatch watch, Table view, long nodeId, @Nullable WatchPosition position) {
+        this.watches = watches;
+        this.watch = watch;
+        this.view = view;
+        this.nodeId = nodeId;
+        this.position = position;
+    }
+
+    /**
+     * Returns null if {@code memory} has no room for a watch. Call it on the loop of {@code runtime}.
+     *
+     * @param prefix that of all stored row keys of the partition
+     */
+    public static @Nullable WatchedRead createRead(
+            ShardRuntime runtime,
+            PartitionWatches watches,
+            MemoryAccount memory,
+            Table view,
+            byte[] prefix,
+            @Nullable WatchPosition position) {
+        PartitionWatch watch =
+                watches.getOrCreateWatch(runtime, prefix, view.isAggregateView() ? Long.BYTES : 0, memory);
+        return watch == null ? null : new WatchedRead(watches, watch, view, runtime.nodeId(), position);
+    }
+
+    /** See {@link PartitionWatch#prepareRead}. */
+    public void prepareRead(ReadRequest request, long closeCount, LongPredicate hasBuildStartedSince) {
+        includedSequence = watch.prepareRead(closeCount, hasBuildStartedSince, computeLastSeconds(request));
+    }
+
+    /** Returns a {@link WatchResult}. The changed keys come before the scan, so that a long scan keeps its position in the watch. */
+    public ReadResult readChanges(
+            StoreReader snapshot, ReadRequest request, ReadThrottle.Read read, List<String> warnings) {
+        long readSeconds = view.isAggregateView() ? GroupReader.computeReadSeconds(view, request) : request.nowSeconds();
+        boolean listsAllWrites = watches.listsAllWrites(watch);
+        int maxChangeCount = Math.min(request.rowLimit(), MAX_CHANGE_COUNT);
+        List<PartitionWatch.Change> changes = position != null
+                        && position.watchId() == watch.getId()
+                        && position.sequence() <= includedSequence
+                        && position.readSeconds() <= readSeconds
+                ? watch.listChanges(position.sequence(), computeLastSeconds(request), maxChangeCount + 1)
+                : null;
+        Page page = new Page(new ExpiryCollector(snapshot, watch, view.isAggregateView(), readSeconds), request, read);
+        boolean isReset = position == null || changes == null;
+        byte[] unscannedSuffix = new byte[0];
+        long nextSequence = includedSequence;
+        boolean hasAllChanges = true;
+        if (position != null && changes != null) {
+            unscannedSuffix = position.unscannedSuffix();
+            int changeCount = 0;
+            while (changeCount < Math.min(changes.size(), maxChangeCount) && !page.isFull()) {
+                page.readKey(changes.get(changeCount++).key());
+            }
+            hasAllChanges = changeCount == changes.size();
+            if (!hasAllChanges) {
+                nextSequence = Math.min(nextSequence, changes.get(changeCount - 1).sequence());
+            }
+        }
+        if (unscannedSuffix != null && hasAllChanges && !page.isFull()) {
+            unscannedSuffix = page.scanRows(unscannedSuffix);
+        }
+        WatchResult result = new WatchResult(
+                isReset,
+                unscannedSuffix == null && hasAllChanges && (isReset || listsAllWrites),
+                new WatchPosition(nodeId, watch.getId(), nextSequence, readSeconds, unscannedSuffix),
+                page.deletedSuffixes,
+                page.rowCount,
+                page.rows.finishArray());
+        return read.countResult(result.toReadResult(warnings));
+    }
+
+    /** Returns the last second whose expiries {@code request} may depend on. */
+    private long computeLastSeconds(ReadRequest request) {
+        return view.isAggregateView()
+                ? GroupReader.computeLastSeconds(view, request)
+                : request.nowSeconds() + request.uncertaintySeconds();
+    }
+
+    /** The rows and the deleted keys of one attempt. */
+    private final class Page {
+        private final StoreReader snapshot;
+        private final ReadRequest request;
+        private final ReadThrottle.Read read;
+        private final ByteWriter rows = new ByteWriter();
+        private final List<byte[]> deletedSuffixes = new ArrayList<>();
+        private int rowCount;
+        private long deletedBytes;
+
+        Page(StoreReader snapshot, ReadRequest request, ReadThrottle.Read read) {
+            this.snapshot = snapshot;
+            this.request = request;
+            this.read = read;
+        }
+
+        boolean isFull() {
+            return countFreeRows() == 0 || rows.getLength() + deletedBytes >= MAX_RESULT_BYTES / request.bucketCount();
+        }
+
+        void readKey(byte[] suffix) {
+            byte[] key = toStoredKey(suffix);
+            KeyRange keys = view.isAggregateView() ? KeyRange.ofPrefix(key) : KeyRange.ofKey(key);
+            if (appendRows(request.withKeys(keys)).rowCount() == 0) {
+                deletedSuffixes.add(suffix);
+                deletedBytes += watch.getPrefix().length + (long) suffix.length;
+            }
+        }
+
+        /** Returns the suffix of the first key that remains, or null. */
+        byte @Nullable [] scanRows(byte[] startSuffix) {
+            KeyRange keys = request.keys().withStart(toStoredKey(startSuffix));
+            KeyRange remainingKeys = appendRows(request.withKeys(keys).withRowLimit(countFreeRows()))
+                    .remainingKeys();
+            return remainingKeys == null
+                    ? null
+                    : Arrays.copyOfRange(remainingKeys.start(), watch.getPrefix().length, remainingKeys.start().length);
+        }
+
+        private ReadResult appendRows(ReadRequest part) {
+            ReadResult result = read.readUncountedRows(snapshot, part);
+            if (result.hasBaseReferences()) {
+                throw new IllegalStateException("a subscription to view " + view.id() + " selects a base reference");
+            }
+            rows.writeRaw(result.rows());
+            rowCount += result.rowCount();
+            return result;
+        }
+
+        private int countFreeRows() {
+            return request.rowLimit() - rowCount - deletedSuffixes.size();
+        }
+
+        private byte[] toStoredKey(byte[] suffix) {
+            return new ByteWriter(watch.getPrefix().length + suffix.length)
+                    .writeRaw(watch.getPrefix())
+                    .writeRaw(suffix)
+                    .finishArray();
+        }
+    }
+}
