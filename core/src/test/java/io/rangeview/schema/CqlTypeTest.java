@@ -55,6 +55,25 @@ class CqlTypeTest {
 
     @ParameterizedTest
     @MethodSource("getTypes")
+    void comparableBytesDecodeToAnEqualValue(CqlType type) {
+        Random random = new Random(1);
+        for (int iteration = 0; iteration < 3000; iteration++) {
+            byte[] value = generateValue(type, random);
+            KeyEncoding encoding = random.nextBoolean() ? KeyEncoding.V2 : KeyEncoding.NULLABLE;
+            Column column = new Column(1, "c", type, ColumnKind.CLUSTERING, random.nextBoolean(), encoding);
+            ByteWriter key = new ByteWriter();
+            column.writeComparable(value, key);
+            column.writeComparable(value, key);
+
+            List<byte[]> values = ComparableDecoding.decodeClustering(List.of(column, column), key.toByteArray());
+
+            assertThat(type.compare(values.getFirst(), value)).as("%s", Arrays.toString(value)).isZero();
+            assertThat(values.getLast()).isEqualTo(ComparableDecoding.toCanonicalValue(column, value));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("getTypes")
     void parsesItsOwnName(CqlType type) {
         assertThat(CqlType.parseName(type.getCqlName())).isEqualTo(type);
     }

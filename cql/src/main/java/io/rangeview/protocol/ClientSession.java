@@ -342,7 +342,8 @@ final class ClientSession {
         } finally {
             usage.removeRequest(header.bodyLength());
         }
-        server.statements().logRequest(request, client, System.nanoTime() - arrivalNanos, failure);
+        long waitNanos = result instanceof QueryResult.Rows rows ? rows.waitNanos() : 0;
+        server.statements().logRequest(request, client, System.nanoTime() - arrivalNanos - waitNanos, failure);
     }
 
     private void writeOutcome(

@@ -119,11 +119,11 @@ final class ChangeWriter {
         buffer.appendValue(value, column.getType());
     }
 
-    private static byte[] encodeFieldPrefix(String name) {
+    static byte[] encodeFieldPrefix(String name) {
         return ('"' + new String(JsonStringEncoder.getInstance().quoteAsString(name)) + "\":").getBytes(UTF_8);
     }
 
-    private static byte @Nullable [] getValue(Row row, int index) {
+    static byte @Nullable [] getValue(Row row, int index) {
         ByteBuffer value = row.getBytesUnsafe(index);
         return value == null ? null : ByteUtils.getArray(value);
     }

@@ -1,5 +1,7 @@
 package io.rangeview.cli.changes;
 
+import io.rangeview.client.stream.PartitionSubscription;
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Prints the change stream of a table. */
-@Command(name = "changes", description = "Print the changes of a table with cdc = true, as JSON Lines.")
+@Command(name = "changes", description = "Print the changes of a table with cdc = true, or of one partition of a view, as JSON Lines.")
 public final class ChangesCommand extends BaseCommand {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
@@ -38,8 +40,15 @@ public final class ChangesCommand extends BaseCommand {
     /** A signal waits for the current write, which a slow reader of the output delays. */
     private static final int MAX_CHANGES_PER_WRITE = 32;
 
-    @Option(names = "--table", required = true, paramLabel = "KS.T", description = "The table.")
+    @Option(names = "--table", required = true, paramLabel = "KS.T", description = "The table or view.")
     QualifiedName tableName;
+
+    @Option(
+            names = "--partition",
+            paramLabel = "RESTRICTION",
+            description = "Print this partition of a view, such as \"depot = 'oslo'\", and with --follow its changes.")
+    @Nullable
+    String partitionRestriction;
 
     @Option(
             names = "--from-start",
@@ -84,6 +93,9 @@ public final class ChangesCommand extends BaseCommand {
     public Integer call() throws IOException, InterruptedException {
         int timeoutSeconds = Objects.requireNonNullElse(retryTimeoutSeconds, isFollowing ? Integer.MAX_VALUE : 120);
         checkOptionRange("--retry-timeout", timeoutSeconds, 0, Integer.MAX_VALUE);
+        if (partitionRestriction != null) {
+            return printPartition(partitionRestriction, Duration.ofSeconds(timeoutSeconds));
+        }
         CursorFile cursorFile = cursorPath == null ? null : new CursorFile(cursorPath);
         StreamPosition position = cursorFile == null ? null : cursorFile.loadPosition();
         CqlSessionFactory sessionFactory = connection.createSessionFactory(REQUEST_TIMEOUT);
@@ -102,6 +114,28 @@ public final class ChangesCommand extends BaseCommand {
                     cursorFile);
         } finally {
             completion.countDown();
+        }
+        return ExitCode.OK;
+    }
+
+    /** A cursor is valid for only half a minute, so no file stores it. */
+    private int printPartition(String restriction, Duration retryTimeout) throws IOException, InterruptedException {
+        if (cursorPath != null || readsFromStart) {
+            throw new CommandException(
+                    "--partition always starts with the current rows, and takes neither --cursor-file nor --from-start");
+        }
+        try (CqlSession session = connection.createSessionFactory(REQUEST_TIMEOUT).openSession()) {
+            PartitionSubscription subscription = new PartitionSubscription(
+                    session,
+                    tableName.keyspace(),
+                    tableName.name(),
+                    columnNames.stream().map(String::strip).toList(),
+                    restriction,
+                    List.of());
+            PartitionWriter writer = new PartitionWriter(ChangeOutput.openStandardOutput().getStream());
+            do {
+                writer.writeRows(subscription.pollRows(isFollowing ? ConsistencyLevel.LOCAL_ONE : ConsistencyLevel.SERIAL, retryTimeout));
+            } while (isFollowing || !subscription.isAtEnd());
         }
         return ExitCode.OK;
     }

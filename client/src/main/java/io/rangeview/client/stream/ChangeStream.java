@@ -84,7 +84,7 @@ public final class ChangeStream {
         return SimpleStatement.newInstance(query, cursor).setIdempotent(true);
     }
 
-    private static String quoteName(String name) {
+    static String quoteName(String name) {
         return CqlIdentifier.fromInternal(name).asCql(false);
     }
 }

@@ -33,19 +33,23 @@ final class ChangePoller {
     record Target(int range, WatchPosition position) {}
 
     /** The targets of one query share their {@code future}. */
-    private record Wait(Target target, long deadlineNanos, CompletableFuture<Boolean> future) {}
+    private record Wait(Target target, long startNanos, CompletableFuture<Long> future) {
+        void finishWait(long nowNanos) {
+            future.complete(nowNanos - startNanos);
+        }
+    }
 
     ChangePoller(ShardRuntime runtime, RangeReader reader) {
         this.runtime = runtime;
         this.reader = reader;
     }
 
-    /** Completes with true once any of {@code targets} may have a change, or with false after 1 s. */
-    CompletableFuture<Boolean> waitForChange(List<Target> targets) {
-        CompletableFuture<Boolean> future = new CompletableFuture<>();
+    /** Completes with the elapsed nanoseconds once any of {@code targets} may have a change, or after 1 s. */
+    CompletableFuture<Long> waitForChange(List<Target> targets) {
+        CompletableFuture<Long> future = new CompletableFuture<>();
         runtime.loop().execute(() -> {
-            long deadlineNanos = runtime.getNowNanos() + MAX_WAIT_NANOS;
-            targets.forEach(target -> waits.add(new Wait(target, deadlineNanos, future)));
+            long startNanos = runtime.getNowNanos();
+            targets.forEach(target -> waits.add(new Wait(target, startNanos, future)));
             scheduleTick();
         });
         return future;
@@ -63,8 +67,8 @@ final class ChangePoller {
         long nowNanos = runtime.getNowNanos();
         Map<Long, List<Wait>> waitsByNodeId = new LinkedHashMap<>();
         for (Wait wait : List.copyOf(waits)) {
-            if (nowNanos - wait.deadlineNanos() >= 0) {
-                wait.future().complete(false);
+            if (nowNanos - wait.startNanos() >= MAX_WAIT_NANOS) {
+                wait.finishWait(nowNanos);
             } else if (!wait.future().isDone()) {
                 waitsByNodeId
                         .computeIfAbsent(wait.target().position().nodeId(), _ -> new ArrayList<>())
@@ -90,7 +94,7 @@ final class ChangePoller {
         polledNodeIds.remove(nodeId);
         if (result != null) {
             BitSet.valueOf(result.rows()).stream()
-                    .forEach(index -> nodeWaits.get(index).future().complete(true));
+                    .forEach(index -> nodeWaits.get(index).finishWait(runtime.getNowNanos()));
         }
     }
 }

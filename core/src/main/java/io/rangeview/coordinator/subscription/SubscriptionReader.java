@@ -67,7 +67,7 @@ public final class SubscriptionReader {
         List<ChangePoller.Target> targets = IntStream.range(0, positions.size())
                 .mapToObj(bucket -> new ChangePoller.Target(query.getRange(bucket), positions.get(bucket)))
                 .toList();
-        return poller.waitForChange(targets).thenCompose(_ -> query.continuePositions(positions, MAX_EMPTY_READ_COUNT));
+        return poller.waitForChange(targets).thenCompose(waitNanos -> query.continuePositions(positions, MAX_EMPTY_READ_COUNT).thenApply(changes -> changes.withWaitNanos(waitNanos)));
     }
 
     private static boolean isReplicaFailure(Throwable failure) {
@@ -170,7 +170,7 @@ public final class SubscriptionReader {
                     .flatMap(result -> result.warnings().stream())
                     .distinct()
                     .toList();
-            return new PartitionChanges(parts.getFirst().isReset(), deletedKeys, rows, cursor, warnings);
+            return new PartitionChanges(parts.getFirst().isReset(), deletedKeys, rows, cursor, warnings, 0);
         }
 
         /** Skips the key of an {@link io.rangeview.table.row.OmittedRow}, which no subscriber has received. */

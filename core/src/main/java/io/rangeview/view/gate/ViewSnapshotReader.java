@@ -209,7 +209,7 @@ final class ViewSnapshotReader {
             long provenSeconds = requirement.computeProvenSeconds(status);
             ViewGenerations generations = gate.getGenerations(viewId);
             if (watchedRead != null) {
-                watchedRead.prepareRead(
+                provenSeconds = watchedRead.prepareRead(
                         requirement.request().withProvenSeconds(provenSeconds),
                         closeCount,
                         oldCloseCount -> gate.hasBuildStartedSince(viewId, requirement.viewRange(), oldCloseCount));

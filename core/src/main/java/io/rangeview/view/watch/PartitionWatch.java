@@ -40,6 +40,7 @@ final class PartitionWatch {
     private long agedSequence;
     private long firstDroppedSeconds = Long.MAX_VALUE;
     private long closeCount;
+    private long maxProvenSeconds;
     private long changeBytes;
     private long expiryBytes;
     private boolean isUsed = true;
@@ -118,6 +119,12 @@ final class PartitionWatch {
         }
         addDueChanges(lastSeconds);
         return sequence;
+    }
+
+    /** Returns the highest of all {@code provenSeconds} so far. It holds for each later snapshot, although a later status of the gate may give a lower one. */
+    synchronized long advanceProvenSeconds(long provenSeconds) {
+        maxProvenSeconds = Math.max(maxProvenSeconds, provenSeconds);
+        return maxProvenSeconds;
     }
 
     /**
@@ -253,6 +260,7 @@ final class PartitionWatch {
         expiries.clear();
         expiriesByKey.clear();
         firstDroppedSeconds = Long.MAX_VALUE;
+        maxProvenSeconds = 0;
         memory.releaseBytes(changeBytes + expiryBytes);
         changeBytes = 0;
         expiryBytes = 0;

@@ -58,9 +58,12 @@ public final class WatchedRead {
         return watch == null ? null : new WatchedRead(watches, watch, view, runtime.nodeId(), position);
     }
 
-    /** See {@link PartitionWatch#prepareRead}. */
-    public void prepareRead(ReadRequest request, long closeCount, LongPredicate hasBuildStartedSince) {
+    /** See {@link PartitionWatch#prepareRead}. Returns the {@link ReadRequest#provenSeconds} of the snapshot, so that totals never return to an earlier second. */
+    public long prepareRead(ReadRequest request, long closeCount, LongPredicate hasBuildStartedSince) {
         includedSequence = watch.prepareRead(closeCount, hasBuildStartedSince, computeLastSeconds(request));
+        return view.isAggregateView()
+                ? watch.advanceProvenSeconds(Math.min(request.provenSeconds(), request.nowSeconds()))
+                : request.provenSeconds();
     }
 
     /** Returns a {@link WatchResult}. The changed keys come before the scan, so that a long scan keeps its position in the watch. */
@@ -94,10 +97,12 @@ public final class WatchedRead {
         if (unscannedSuffix != null && hasAllChanges && !page.isFull()) {
             unscannedSuffix = page.scanRows(unscannedSuffix);
         }
+        // Totals are refused if an expiry follows the proven second, so they are also those of that second.
+        long copySeconds = view.isAggregateView() ? Math.min(readSeconds, request.provenSeconds()) : readSeconds;
         WatchResult result = new WatchResult(
                 isReset,
                 unscannedSuffix == null && hasAllChanges && (isReset || listsAllWrites),
-                new WatchPosition(nodeId, watch.getId(), nextSequence, readSeconds, unscannedSuffix),
+                new WatchPosition(nodeId, watch.getId(), nextSequence, copySeconds, unscannedSuffix),
                 page.deletedSuffixes,
                 page.rowCount,
                 page.rows.finishArray());

@@ -1,5 +1,11 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.schema.Values;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.Table;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.rangeview.cluster.MetadataCommand;
@@ -78,6 +84,7 @@ public final class VersionRecorder {
         ShipmentCluster cluster = new ShipmentCluster(1, 4);
         observeCluster(cluster.getCluster());
         MessageFuzzTest.causeTrafficOnEveryChannel(cluster, new SplittableRandom(1));
+        recordSubscription(cluster);
         for (MetadataCommand command : listOperatorCommands()) {
             cluster.waitFor(cluster.call(
                     cluster.getMachine(0), node -> node.getMetadataService().submit(command)));
@@ -89,6 +96,23 @@ public final class VersionRecorder {
                         .map(RecordedMetadataLog.Recorder::finishLog)
                         .toList(),
                 VersionRecording.listDeclarations(values));
+    }
+
+    /** The queries continue a scan, and then wait. One of the coordinators is not the replica. */
+    private static void recordSubscription(ShipmentCluster cluster) {
+        Table view = ShipmentCluster.DRIVER_VIEW;
+        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(view, List.of(Values.encodeInt(5)), List.of()));
+        for (Machine machine : cluster.getMachines()) {
+            ReadRequest request = new ReadRequest(
+                    view.id(), machine.getMetadata().schema().version(), keys, false, List.of(), 7, false);
+            SubscriptionCursor cursor = null;
+            for (int endCount = 0; endCount < 2; endCount += cursor.isAtEnd() ? 1 : 0) {
+                SubscriptionCursor startCursor = cursor;
+                cursor = cluster.waitFor(cluster.call(
+                                machine, node -> node.getDatabase().readPartitionChanges(view, request, startCursor)))
+                        .cursor();
+            }
+        }
     }
 
     /** Planned stops and fenced survivors send messages of their own, and batches then stay unfinished. */

@@ -207,7 +207,7 @@ public final class SubscriptionPlan implements Plan {
                 RowCodec.writeValue(valueIndex < values.size() ? values.get(valueIndex) : null, output);
             }
         }
-        return new QueryResult.Rows(resultColumns, rows.size(), List.of(output.finishArray()), null, changes.warnings());
+        return new QueryResult.Rows(resultColumns, rows.size(), List.of(output.finishArray()), null, changes.warnings(), changes.waitNanos());
     }
 
     private static List<byte @Nullable []> addPartitionKey(List<byte[]> partitionKey, List<byte @Nullable []> values) {

@@ -1,0 +1,160 @@
+package io.rangeview.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import io.rangeview.cli.fixture.Launcher;
+import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.client.stream.PartitionSubscription;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SubscriptionIT {
+    private static ProcessCluster cluster;
+    private static CqlSession session;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = ProcessCluster.startCluster("subscription", 3, 8);
+        session = cluster.openSession();
+        session.execute("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
+        session.execute("CREATE TABLE k.notes (id int PRIMARY KEY, depot text, note text, size int)");
+        createView("notes_by_depot AS SELECT * FROM k.notes WHERE depot IS NOT NULL PRIMARY KEY (depot, id)"
+                + " WITH large_cells = 'reference'");
+        session.execute("CREATE TABLE k.prices (id decimal PRIMARY KEY, depot text)");
+        createView("prices_by_depot AS SELECT * FROM k.prices WHERE depot IS NOT NULL PRIMARY KEY (depot, id)");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        session.close();
+        cluster.close();
+    }
+
+    @Test
+    void followsRowsAndTotalsThroughWritesAndSchemaChanges() throws Exception {
+        session.execute("CREATE TABLE k.parcels (id int PRIMARY KEY, depot text, price decimal, note text)");
+        createView("board AS SELECT * FROM k.parcels WHERE depot IS NOT NULL PRIMARY KEY (depot, price, id)");
+        createView("totals AS SELECT depot, count(*) AS parcels FROM k.parcels WHERE depot IS NOT NULL"
+                + " GROUP BY depot PRIMARY KEY (depot)");
+        session.execute("INSERT INTO k.parcels (id, depot, price, note) VALUES (1, 'oslo', 1.50, 'a')");
+        session.execute("INSERT INTO k.parcels (id, depot) VALUES (2, 'bergen')");
+        PartitionSubscription board = createSubscription("board");
+        PartitionSubscription totals = createSubscription("totals");
+        assertChanges(board, "reset", "upsert oslo 1.5 1 1.50 a");
+        assertChanges(totals, "reset", "upsert oslo 1");
+
+        session.execute("UPDATE k.parcels SET price = null WHERE id = 1");
+        session.execute("UPDATE k.parcels SET note = 'b' WHERE id = 2");
+        assertChanges(board, "delete oslo 1.5 1 null null", "upsert oslo null 1 null a");
+        assertChanges(totals);
+
+        session.execute("ALTER TABLE k.parcels ADD size int");
+        assertChanges(board, "reset", "upsert oslo null 1 null a null");
+
+        session.execute("DELETE FROM k.parcels WHERE id = 1");
+        assertChanges(totals, "delete oslo null");
+
+        session.execute("TRUNCATE k.parcels");
+        assertChanges(board, "reset");
+        assertChanges(totals, "reset");
+    }
+
+    @Test
+    void commandPrintsAPartition() throws Exception {
+        session.execute("INSERT INTO k.notes (id, depot, size) VALUES (1, 'oslo', 5)");
+
+        String output = Launcher.runProcess(Launcher.buildCommand(
+                        "changes",
+                        "--host",
+                        cluster.getNode(1).getCqlAddress().getHostString(),
+                        "--table=k.notes_by_depot",
+                        "--columns=size",
+                        "--partition=depot = 'oslo'"))
+                .assertSuccess()
+                .output();
+
+        assertThat(output).isEqualTo("""
+                {"operation":"reset"}
+                {"operation":"upsert","key":{"depot":"oslo","id":1},"new":{"size":5}}
+                {"operation":"end"}
+                """);
+    }
+
+    @Test
+    void manyQueriesRepeatOneCursor() {
+        PreparedStatement query = session.prepare(
+                "SELECT size FROM changes(k.notes_by_depot) WHERE depot = 'narvik' AND cursor = ?");
+        String cursor = session.execute(query.bind("snapshot")).all().getLast().getString("cursor");
+        session.execute("INSERT INTO k.notes (id, depot, size) VALUES (2, 'narvik', 7)");
+
+        List<CompletableFuture<AsyncResultSet>> results = IntStream.range(0, 300)
+                .mapToObj(_ -> session.executeAsync(query.bind(cursor).setConsistencyLevel(ConsistencyLevel.SERIAL)).toCompletableFuture())
+                .toList();
+
+        assertThat(results).allSatisfy(result -> assertThat(result.join().currentPage())
+                .extracting(SubscriptionIT::formatRow)
+                .containsExactly("upsert narvik 2 7", "end"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            size FROM changes(k.notes_by_depot) WHERE cursor = 'snapshot'                               | each partition key column
+            size FROM changes(k.notes_by_depot) WHERE depot = 'a'                                       | each partition key column
+            size FROM changes(k.notes_by_depot) WHERE depot IN ('a', 'b') AND cursor = 'snapshot'       | each partition key column
+            size FROM changes(k.notes_by_depot) WHERE depot = 'a' AND id = 1 AND cursor = 'snapshot'    | each partition key column
+            size FROM changes(k.notes_by_depot) WHERE depot = 'a' AND cursor = 'latest'                 | malformed
+            size FROM changes(k.notes_by_depot) WHERE depot = 'a' AND cursor = null                     | must not be null
+            note FROM changes(k.notes_by_depot) WHERE depot = 'a' AND cursor = 'snapshot'               | large_cells = 'reference'
+            * FROM changes(k.prices_by_depot) WHERE depot = 'a' AND cursor = 'snapshot'                 | partition key column of the base table
+            """)
+    void refusesInvalidQueries(String query, String expectedMessage) {
+        assertThatThrownBy(() -> session.execute("SELECT " + query))
+                .isInstanceOf(InvalidQueryException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private static void createView(String definition) throws Exception {
+        session.execute("CREATE MATERIALIZED VIEW k." + definition);
+        cluster.waitUntilHealthy();
+    }
+
+    private static PartitionSubscription createSubscription(String view) {
+        return new PartitionSubscription(session, "k", view, List.of(), "depot = ?", List.of("oslo"));
+    }
+
+    private static void assertChanges(PartitionSubscription subscription, String... expectedChanges)
+            throws InterruptedException {
+        List<String> changes = new ArrayList<>();
+        do {
+            subscription.pollRows(ConsistencyLevel.SERIAL, ProcessCluster.TIMEOUT).forEach(row -> changes.add(formatRow(row)));
+        } while (!subscription.isAtEnd());
+        changes.removeIf("end"::equals);
+        assertThat(changes).containsExactlyInAnyOrder(expectedChanges);
+    }
+
+    private static String formatRow(Row row) {
+        String operation = row.getString("operation");
+        return row.isNull("key_depot")
+                ? operation
+                : IntStream.range(2, row.size())
+                        .mapToObj(index -> String.valueOf(row.getObject(index)))
+                        .collect(Collectors.joining(" ", operation + " ", ""));
+    }
+}

@@ -1,0 +1,67 @@
+package io.rangeview.view.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangeview.memory.MemoryAccount;
+import io.rangeview.schema.Values;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PartitionWatchTest {
+    /** A quarter of it holds 10 changes, and another 10 expiries. */
+    private final MemoryAccount memory = new MemoryAccount(4 * 10 * 164);
+
+    private final PartitionWatch watch = new PartitionWatch(1, new byte[13], 0, memory);
+
+    @Test
+    void listsARepeatedlyChangedKeyOnceAndLast() {
+        writeKey(1);
+        writeKey(2);
+        for (int count = 0; count < 1000; count++) {
+            writeKey(1);
+        }
+
+        assertThat(listKeys(0, 0)).containsExactly(2L, 1L);
+        assertThat(listKeys(2, 0)).containsExactly(1L);
+    }
+
+    @Test
+    void listsAnUnfinishedWriteAfterEveryPosition() {
+        watch.startWrite(3, List.of(Values.encodeInt(7)));
+
+        assertThat(listKeys(watch.getSequence(), 0)).containsExactly(7L);
+    }
+
+    @Test
+    void refusesOnlyThePositionsBeforeDroppedChanges() {
+        for (int key = 1; key <= 12; key++) {
+            writeKey(key);
+        }
+
+        assertThat(watch.listChanges(1, 0, 100)).isNull();
+        assertThat(listKeys(2, 0)).hasSize(10);
+        assertThat(memory.getUsedBytes()).isEqualTo(memory.getMaxBytes() / 4);
+    }
+
+    @Test
+    void keepsTheEarliestExpiriesAndRefusesPositionsAtTheFirstDroppedOne() {
+        for (int seconds = 30; seconds > 0; seconds--) {
+            watch.addExpiry(new PartitionWatch.Expiry(Values.encodeInt(seconds), seconds));
+        }
+
+        assertThat(listKeys(0, 2)).containsExactly(1L, 2L);
+        assertThat(listKeys(2, 10)).hasSize(8);
+        assertThat(watch.listChanges(10, 11, 100)).isNull();
+        assertThat(memory.getUsedBytes()).isZero();
+    }
+
+    private void writeKey(int key) {
+        watch.finishWrite(0, List.of(Values.encodeInt(key)));
+    }
+
+    private List<Long> listKeys(long startSequence, long lastSeconds) {
+        return watch.listChanges(startSequence, lastSeconds, 100).stream()
+                .map(change -> Values.decodeInteger(change.key()))
+                .toList();
+    }
+}
