@@ -3,17 +3,16 @@ package io.rangeview.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
-import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.client.stream.PartitionSubscription;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,18 +98,20 @@ class SubscriptionIT {
 
     @Test
     void manyQueriesRepeatOneCursor() {
-        PreparedStatement query = session.prepare(
-                "SELECT size FROM changes(k.notes_by_depot) WHERE depot = 'narvik' AND cursor = ?");
+        PreparedStatement query =
+                session.prepare("SELECT size FROM changes(k.notes_by_depot) WHERE depot = 'narvik' AND cursor = ?");
         String cursor = session.execute(query.bind("snapshot")).all().getLast().getString("cursor");
         session.execute("INSERT INTO k.notes (id, depot, size) VALUES (2, 'narvik', 7)");
 
         List<CompletableFuture<AsyncResultSet>> results = IntStream.range(0, 300)
-                .mapToObj(_ -> session.executeAsync(query.bind(cursor).setConsistencyLevel(ConsistencyLevel.SERIAL)).toCompletableFuture())
+                .mapToObj(_ -> session.executeAsync(query.bind(cursor).setConsistencyLevel(ConsistencyLevel.SERIAL))
+                        .toCompletableFuture())
                 .toList();
 
-        assertThat(results).allSatisfy(result -> assertThat(result.join().currentPage())
-                .extracting(SubscriptionIT::formatRow)
-                .containsExactly("upsert narvik 2 7", "end"));
+        assertThat(results)
+                .allSatisfy(result -> assertThat(result.join().currentPage())
+                        .extracting(SubscriptionIT::formatRow)
+                        .containsExactly("upsert narvik 2 7", "end"));
     }
 
     @ParameterizedTest
@@ -143,7 +144,9 @@ class SubscriptionIT {
             throws InterruptedException {
         List<String> changes = new ArrayList<>();
         do {
-            subscription.pollRows(ConsistencyLevel.SERIAL, ProcessCluster.TIMEOUT).forEach(row -> changes.add(formatRow(row)));
+            subscription
+                    .pollRows(ConsistencyLevel.SERIAL, ProcessCluster.TIMEOUT)
+                    .forEach(row -> changes.add(formatRow(row)));
         } while (!subscription.isAtEnd());
         changes.removeIf("end"::equals);
         assertThat(changes).containsExactlyInAnyOrder(expectedChanges);

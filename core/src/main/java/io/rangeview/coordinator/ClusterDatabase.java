@@ -2,10 +2,6 @@ package io.rangeview.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.schema.Table;
-import org.jspecify.annotations.Nullable;
-import io.rangeview.coordinator.subscription.SubscriptionCursor;
-import io.rangeview.coordinator.subscription.PartitionChanges;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
@@ -18,6 +14,8 @@ import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.message.RangeRequest;
 import io.rangeview.coordinator.scan.ScanDirectory;
 import io.rangeview.coordinator.scan.ScanTable;
+import io.rangeview.coordinator.subscription.PartitionChanges;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.HealthDirectory;
@@ -40,6 +38,7 @@ import io.rangeview.runtime.EventLoop;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import io.rangeview.table.replica.PartSender;
 import io.rangeview.table.transaction.IssueBounds;
 import io.rangeview.table.transaction.TransactionCoordinator;
@@ -53,6 +52,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Database} of a node. It hands each request to the coordinator of the shard that owns its range. */
 public final class ClusterDatabase implements Database {

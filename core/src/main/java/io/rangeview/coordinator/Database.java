@@ -1,14 +1,13 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.schema.Table;
-import io.rangeview.coordinator.subscription.SubscriptionCursor;
-import io.rangeview.coordinator.subscription.PartitionChanges;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandOrigin;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.role.RoleSnapshot;
 import io.rangeview.coordinator.scan.ScanTable;
+import io.rangeview.coordinator.subscription.PartitionChanges;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import io.rangeview.coordinator.trace.TraceStore;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.flow.ReadBacklog;
@@ -23,6 +22,7 @@ import io.rangeview.request.SnapshotId;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

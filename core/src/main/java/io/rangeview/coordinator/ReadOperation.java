@@ -64,7 +64,10 @@ record ReadOperation(RangeRequest request, long preferredNodeId, CompletableFutu
         }
         return switch (request) {
             case RangeRequest.SnapshotRelease release -> release.snapshotId().nodeId();
-            case RangeRequest.WatchRead watch -> watch.position() == null ? ShardRuntime.NO_NODE : watch.position().nodeId();
+            case RangeRequest.WatchRead watch ->
+                watch.position() == null
+                        ? ShardRuntime.NO_NODE
+                        : watch.position().nodeId();
             case RangeRequest.WatchPoll poll -> poll.positions().getFirst().nodeId();
             default -> ShardRuntime.NO_NODE;
         };

@@ -2,7 +2,6 @@ package io.rangeview.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.coordinator.subscription.SubscriptionReader;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.message.RangeRequest;
@@ -11,6 +10,7 @@ import io.rangeview.coordinator.read.BucketMerger;
 import io.rangeview.coordinator.read.BucketReader;
 import io.rangeview.coordinator.read.ReferenceMemory;
 import io.rangeview.coordinator.read.ReferenceResolver;
+import io.rangeview.coordinator.subscription.SubscriptionReader;
 import io.rangeview.coordinator.trace.TraceRecorder;
 import io.rangeview.flow.MemoryQueue;
 import io.rangeview.memory.MemoryAccounts;

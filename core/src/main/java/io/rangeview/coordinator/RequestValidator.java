@@ -1,6 +1,5 @@
 package io.rangeview.coordinator;
 
-import io.rangeview.schema.KeyRange;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.coordinator.message.RangeRequest;
@@ -12,6 +11,7 @@ import io.rangeview.request.SnapshotRetention;
 import io.rangeview.request.WriteKind;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.request.transaction.TransactionRequest;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
@@ -51,7 +51,10 @@ final class RequestValidator {
                         "it selects a column that does not exist");
             case RangeRequest.CellRead read -> read.cells().forEach(cell -> validateBaseKey(read, cell.baseKey()));
             case RangeRequest.CurrentRowRead read -> validateCurrentRowRead(read, range, layout, schema);
-            case RangeRequest.SchemaBarrier _, RangeRequest.LargeColumnsRead _, RangeRequest.SnapshotRelease _, RangeRequest.WatchPoll _ -> {}
+            case RangeRequest.SchemaBarrier _,
+                    RangeRequest.LargeColumnsRead _,
+                    RangeRequest.SnapshotRelease _,
+                    RangeRequest.WatchPoll _ -> {}
         }
     }
 

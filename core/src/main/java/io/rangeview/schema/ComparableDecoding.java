@@ -69,7 +69,8 @@ public final class ComparableDecoding {
                     if (fields.size() == composite.fieldTypes().size()) {
                         throw new DecodingException("a key value has more than " + fields.size() + " fields");
                     }
-                    fields.add(tag == 1 ? null : readValue(composite.fieldTypes().get(fields.size()), encoding, reader));
+                    fields.add(
+                            tag == 1 ? null : readValue(composite.fieldTypes().get(fields.size()), encoding, reader));
                 }
                 yield Values.encodeFields(fields);
             }

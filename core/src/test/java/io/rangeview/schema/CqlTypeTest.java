@@ -67,7 +67,9 @@ class CqlTypeTest {
 
             List<byte[]> values = ComparableDecoding.decodeClustering(List.of(column, column), key.toByteArray());
 
-            assertThat(type.compare(values.getFirst(), value)).as("%s", Arrays.toString(value)).isZero();
+            assertThat(type.compare(values.getFirst(), value))
+                    .as("%s", Arrays.toString(value))
+                    .isZero();
             assertThat(values.getLast()).isEqualTo(ComparableDecoding.toCanonicalValue(column, value));
         }
     }

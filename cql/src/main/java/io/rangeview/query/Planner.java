@@ -1,6 +1,5 @@
 package io.rangeview.query;
 
-import io.rangeview.query.read.SubscriptionPlan;
 import io.rangeview.query.api.QueryException;
 import io.rangeview.query.api.QueryResult;
 import io.rangeview.query.api.VirtualTable;
@@ -16,6 +15,7 @@ import io.rangeview.query.plan.Plan;
 import io.rangeview.query.plan.SchemaLookup;
 import io.rangeview.query.read.ChangesPlan;
 import io.rangeview.query.read.SelectPlan;
+import io.rangeview.query.read.SubscriptionPlan;
 import io.rangeview.query.role.PasswordHasher;
 import io.rangeview.query.role.RolePlan;
 import io.rangeview.query.write.BatchPlan;
@@ -89,7 +89,9 @@ final class Planner {
                 throw QueryException.createInvalid("system table " + select.table() + " has no change stream");
             }
             Table table = SchemaLookup.getTable(schema, select.table());
-            return table.isView() ? new SubscriptionPlan(select, schema, table) : new ChangesPlan(select, schema, table);
+            return table.isView()
+                    ? new SubscriptionPlan(select, schema, table)
+                    : new ChangesPlan(select, schema, table);
         }
         if (!virtualKeyspaces.contains(select.table().keyspace())) {
             return new SelectPlan(select, schema, SchemaLookup.getTable(schema, select.table()));

@@ -1,6 +1,5 @@
 package io.rangeview.cli.changes;
 
-import io.rangeview.client.stream.PartitionSubscription;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
@@ -14,6 +13,7 @@ import io.rangeview.cli.console.FailureMessages;
 import io.rangeview.client.stream.Change;
 import io.rangeview.client.stream.ChangeConsumer;
 import io.rangeview.client.stream.ChangeStream;
+import io.rangeview.client.stream.PartitionSubscription;
 import io.rangeview.client.stream.StreamPosition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +30,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Prints the change stream of a table. */
-@Command(name = "changes", description = "Print the changes of a table with cdc = true, or of one partition of a view, as JSON Lines.")
+@Command(
+        name = "changes",
+        description = "Print the changes of a table with cdc = true, or of one partition of a view, as JSON Lines.")
 public final class ChangesCommand extends BaseCommand {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
@@ -124,7 +126,8 @@ public final class ChangesCommand extends BaseCommand {
             throw new CommandException(
                     "--partition always starts with the current rows, and takes neither --cursor-file nor --from-start");
         }
-        try (CqlSession session = connection.createSessionFactory(REQUEST_TIMEOUT).openSession()) {
+        try (CqlSession session =
+                connection.createSessionFactory(REQUEST_TIMEOUT).openSession()) {
             PartitionSubscription subscription = new PartitionSubscription(
                     session,
                     tableName.keyspace(),
@@ -132,9 +135,11 @@ public final class ChangesCommand extends BaseCommand {
                     columnNames.stream().map(String::strip).toList(),
                     restriction,
                     List.of());
-            PartitionWriter writer = new PartitionWriter(ChangeOutput.openStandardOutput().getStream());
+            PartitionWriter writer =
+                    new PartitionWriter(ChangeOutput.openStandardOutput().getStream());
             do {
-                writer.writeRows(subscription.pollRows(isFollowing ? ConsistencyLevel.LOCAL_ONE : ConsistencyLevel.SERIAL, retryTimeout));
+                writer.writeRows(subscription.pollRows(
+                        isFollowing ? ConsistencyLevel.LOCAL_ONE : ConsistencyLevel.SERIAL, retryTimeout));
             } while (isFollowing || !subscription.isAtEnd());
         }
         return ExitCode.OK;

@@ -59,7 +59,8 @@ public final class PartitionSubscription {
         List<Object> values = new ArrayList<>(partitionValues);
         values.add(cursor);
         SimpleStatement statement = SimpleStatement.newInstance(query, values.toArray())
-                .setConsistencyLevel(consistency).setIdempotent(true)
+                .setConsistencyLevel(consistency)
+                .setIdempotent(true)
                 .setTimeout(QUERY_TIMEOUT);
         isAtEnd = false;
         long startNanos = System.nanoTime();

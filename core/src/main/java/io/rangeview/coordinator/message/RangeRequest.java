@@ -1,7 +1,5 @@
 package io.rangeview.coordinator.message;
 
-import io.rangeview.request.subscription.WatchPosition;
-import org.jspecify.annotations.Nullable;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import io.rangeview.codec.DecodingException;
@@ -12,9 +10,11 @@ import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.stream.ChangeRequest;
+import io.rangeview.request.subscription.WatchPosition;
 import io.rangeview.table.changelog.WriteId;
 import io.rangeview.table.read.ReferencedCell;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a coordinator asks of one replica of a range. */
 public sealed interface RangeRequest extends Encodable {

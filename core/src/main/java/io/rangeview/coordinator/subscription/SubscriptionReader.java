@@ -67,7 +67,9 @@ public final class SubscriptionReader {
         List<ChangePoller.Target> targets = IntStream.range(0, positions.size())
                 .mapToObj(bucket -> new ChangePoller.Target(query.getRange(bucket), positions.get(bucket)))
                 .toList();
-        return poller.waitForChange(targets).thenCompose(waitNanos -> query.continuePositions(positions, MAX_EMPTY_READ_COUNT).thenApply(changes -> changes.withWaitNanos(waitNanos)));
+        return poller.waitForChange(targets)
+                .thenCompose(waitNanos -> query.continuePositions(positions, MAX_EMPTY_READ_COUNT)
+                        .thenApply(changes -> changes.withWaitNanos(waitNanos)));
     }
 
     private static boolean isReplicaFailure(Throwable failure) {
@@ -99,7 +101,8 @@ public final class SubscriptionReader {
         }
 
         int getRange(int bucket) {
-            return layout.getRange(RowKeys.getToken(bucketReads.get(bucket).keys().start()));
+            return layout.getRange(
+                    RowKeys.getToken(bucketReads.get(bucket).keys().start()));
         }
 
         /** A read can be empty without reaching the end, if it meets only hidden rows or an unfinished write. A result needs a row for its cursor. */
@@ -110,15 +113,17 @@ public final class SubscriptionReader {
                         "View " + view.getQualifiedName() + " returned no row in " + MAX_EMPTY_READ_COUNT + " reads"));
             }
             return readBuckets(positions)
-                    .exceptionallyCompose(failure ->
-                            isReplicaFailure(failure) ? readBuckets(List.of()) : CompletableFuture.failedFuture(failure))
+                    .exceptionallyCompose(failure -> isReplicaFailure(failure)
+                            ? readBuckets(List.of())
+                            : CompletableFuture.failedFuture(failure))
                     .thenCompose(changes -> {
                         if (!changes.isEmpty()) {
                             return CompletableFuture.completedFuture(changes);
                         }
                         CompletableFuture<Boolean> delay = new CompletableFuture<>();
                         runtime.loop()
-                                .execute(() -> runtime.loop().schedule(EMPTY_READ_DELAY_NANOS, () -> delay.complete(true)));
+                                .execute(() ->
+                                        runtime.loop().schedule(EMPTY_READ_DELAY_NANOS, () -> delay.complete(true)));
                         return delay.thenCompose(
                                 _ -> continuePositions(changes.cursor().positions(), remainingReadCount - 1));
                     });
@@ -133,10 +138,15 @@ public final class SubscriptionReader {
                     .thenCompose(_ -> {
                         List<ReadResult> results =
                                 reads.stream().map(CompletableFuture::resultNow).toList();
-                        List<WatchResult> parts =
-                                results.stream().map(WatchResult::fromReadResult).toList();
+                        List<WatchResult> parts = results.stream()
+                                .map(WatchResult::fromReadResult)
+                                .toList();
                         // A reset discards the rows of all buckets.
-                        return parts.stream().map(WatchResult::isReset).distinct().count() > 1
+                        return parts.stream()
+                                                .map(WatchResult::isReset)
+                                                .distinct()
+                                                .count()
+                                        > 1
                                 ? readBuckets(List.of())
                                 : CompletableFuture.completedFuture(mergeParts(parts, results));
                     });

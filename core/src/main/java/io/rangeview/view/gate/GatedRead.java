@@ -3,12 +3,12 @@ package io.rangeview.view.gate;
 import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.view.watch.WatchedRead;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.Reply;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
 import io.rangeview.runtime.ShardRuntime;
+import io.rangeview.view.watch.WatchedRead;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -57,7 +57,12 @@ final class GatedRead {
      * @param watchedRead null unless the read belongs to a subscription
      * @param deadlineNanos the coordinator's, after which no worker starts the read
      */
-    GatedRead(Environment environment, ProofRequirement requirement, @Nullable WatchedRead watchedRead, long deadlineNanos, Consumer<Reply> callback) {
+    GatedRead(
+            Environment environment,
+            ProofRequirement requirement,
+            @Nullable WatchedRead watchedRead,
+            long deadlineNanos,
+            Consumer<Reply> callback) {
         this.environment = environment;
         this.requirement = requirement;
         this.watchedRead = watchedRead;

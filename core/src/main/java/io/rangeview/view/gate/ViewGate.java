@@ -1,6 +1,5 @@
 package io.rangeview.view.gate;
 
-import io.rangeview.view.watch.PartitionWatches;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.view.paging.FrameRecorders;
@@ -9,6 +8,7 @@ import io.rangeview.view.paging.ReclaimableSnapshots;
 import io.rangeview.view.segment.FeedGenerations;
 import io.rangeview.view.segment.ViewGenerations;
 import io.rangeview.view.stream.ProbeStamp;
+import io.rangeview.view.watch.PartitionWatches;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -4,8 +4,6 @@ import static io.rangeview.flow.ServiceLimits.PREFERRED_PROOF_AGE_NANOS;
 import static io.rangeview.view.gate.ProofRequirement.WARNING_PROOF_AGE_NANOS;
 import static java.util.Objects.requireNonNull;
 
-import io.rangeview.request.subscription.WatchPosition;
-import io.rangeview.view.watch.WatchedRead;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.memory.MemoryAccount;
@@ -17,6 +15,7 @@ import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.SnapshotRetention;
+import io.rangeview.request.subscription.WatchPosition;
 import io.rangeview.runtime.ShardRuntime;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
@@ -28,6 +27,7 @@ import io.rangeview.table.read.ReadThrottle;
 import io.rangeview.view.paging.KeyChangeLog;
 import io.rangeview.view.paging.RetainedSnapshots;
 import io.rangeview.view.paging.ViewSnapshot;
+import io.rangeview.view.watch.WatchedRead;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -147,7 +147,12 @@ public final class ViewReader {
             return;
         }
         WatchedRead watchedRead = WatchedRead.createRead(
-                runtime, gate.getPartitionWatches(), watchMemory, view, request.keys().start(), position);
+                runtime,
+                gate.getPartitionWatches(),
+                watchMemory,
+                view,
+                request.keys().start(),
+                position);
         if (watchedRead == null) {
             RequestException cause = new RequestException(
                     RequestException.Kind.OVERLOADED, "its replica has no memory for a further subscribed partition");

@@ -1,6 +1,5 @@
 package io.rangeview.view.gate;
 
-import io.rangeview.view.watch.WatchedRead;
 import io.rangeview.cluster.LocalSite;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.memory.MemoryAccount;
@@ -32,6 +31,7 @@ import io.rangeview.view.paging.FrameRecorders;
 import io.rangeview.view.paging.RetainedSnapshots;
 import io.rangeview.view.paging.ViewSnapshot;
 import io.rangeview.view.segment.ViewGenerations;
+import io.rangeview.view.watch.WatchedRead;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +97,11 @@ final class ViewSnapshotReader {
     }
 
     /** The read checks {@code requirement} again as it opens the snapshot. */
-    void readNewSnapshot(ProofRequirement requirement, @Nullable WatchedRead watchedRead, long deadlineNanos, Consumer<Outcome> callback) {
+    void readNewSnapshot(
+            ProofRequirement requirement,
+            @Nullable WatchedRead watchedRead,
+            long deadlineNanos,
+            Consumer<Outcome> callback) {
         boolean startsCut = requirement.request().retention() == SnapshotRetention.CUT_START;
         boolean fillsCache = shouldFillCache(requirement);
         submitRead(
@@ -198,7 +202,11 @@ final class ViewSnapshotReader {
     }
 
     /** Opens snapshots until the gate has not closed between its check and the opening. */
-    private WorkerResult openAndReadSnapshot(ProofRequirement requirement, @Nullable WatchedRead watchedRead, boolean fillsCache, ReadThrottle.Read read) {
+    private WorkerResult openAndReadSnapshot(
+            ProofRequirement requirement,
+            @Nullable WatchedRead watchedRead,
+            boolean fillsCache,
+            ReadThrottle.Read read) {
         int viewId = requirement.request().tableId();
         while (true) {
             long closeCount = gate.getCloseCount();

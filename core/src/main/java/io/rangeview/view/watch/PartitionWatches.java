@@ -112,9 +112,11 @@ public final class PartitionWatches {
             return;
         }
         watchesById.remove(watch.getId());
-        watchesByToken.computeIfPresent(TokenId.fromKey(watch.getPrefix(), 0), (_, watches) -> watches.size() == 1
-                ? null
-                : watches.stream().filter(other -> !other.equals(watch)).toList());
+        watchesByToken.computeIfPresent(
+                TokenId.fromKey(watch.getPrefix(), 0),
+                (_, watches) -> watches.size() == 1
+                        ? null
+                        : watches.stream().filter(other -> !other.equals(watch)).toList());
     }
 
     /** A shard's batch deletes no key ranges, and changes a large cell only together with its row. */

@@ -69,7 +69,8 @@ public final class WatchedRead {
     /** Returns a {@link WatchResult}. The changed keys come before the scan, so that a long scan keeps its position in the watch. */
     public ReadResult readChanges(
             StoreReader snapshot, ReadRequest request, ReadThrottle.Read read, List<String> warnings) {
-        long readSeconds = view.isAggregateView() ? GroupReader.computeReadSeconds(view, request) : request.nowSeconds();
+        long readSeconds =
+                view.isAggregateView() ? GroupReader.computeReadSeconds(view, request) : request.nowSeconds();
         boolean listsAllWrites = watches.listsAllWrites(watch);
         int maxChangeCount = Math.min(request.rowLimit(), MAX_CHANGE_COUNT);
         List<PartitionWatch.Change> changes = position != null
@@ -91,7 +92,8 @@ public final class WatchedRead {
             }
             hasAllChanges = changeCount == changes.size();
             if (!hasAllChanges) {
-                nextSequence = Math.min(nextSequence, changes.get(changeCount - 1).sequence());
+                nextSequence =
+                        Math.min(nextSequence, changes.get(changeCount - 1).sequence());
             }
         }
         if (unscannedSuffix != null && hasAllChanges && !page.isFull()) {

@@ -155,6 +155,11 @@ final class ClusterSimulation {
                 clients.getFailureCount());
     }
 
+    /** It requires {@link Workload#TOTALS}. */
+    void addSubscribers() {
+        totalsClients.addSubscribers();
+    }
+
     SimulatedCluster getCluster() {
         return cluster;
     }

@@ -146,6 +146,17 @@ final class ClusterSimulationTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "TIMING", "DRIFT", "PEER_COPY"})
+    void subscribersCountEachRowOnceAtEachEnd(Scenario scenario) {
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.TOTALS, scenario.ordinal());
+        simulation.addSubscribers();
+        simulation.run();
+
+        assertThat(simulation.getCluster().getEventCounts())
+                .containsKeys("cargo_batch", "reset_subscription", "continued_subscription");
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"SHIPMENTS", "TRANSACTIONS", "STREAM", "INDEXES", "EXPIRIES"})
     void fencedSurvivorsKeepEveryPromise(Workload workload) {
         runSurvivorScenario(Scenario.FENCED_SURVIVORS, workload, "fenced_survivor");

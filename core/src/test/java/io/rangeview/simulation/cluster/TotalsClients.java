@@ -1,5 +1,6 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import io.rangeview.coordinator.Database;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
@@ -50,6 +51,7 @@ final class TotalsClients {
     private final SplittableRandom random;
     private final boolean mayLoseWrites;
     private final CargoHistory history = new CargoHistory();
+    private final List<TotalsSubscriber> subscribers = new ArrayList<>();
     private boolean isStopped;
 
     TotalsClients(SimulatedCluster cluster, Clients clients, boolean mayLoseWrites) {
@@ -74,6 +76,11 @@ final class TotalsClients {
                 .toList();
         sendWrites(machine, schema, List.of(createWrite(schema, 0, inserts, WriteTimestamp.NONE)), List.of());
         scheduleRequest();
+    }
+
+    /** Adds two subscribers for each depot. They change the schedule, so a run must ask for them. */
+    void addSubscribers() {
+        IntStream.range(0, 2 * DEPOT_COUNT).forEach(_ -> subscribers.add(new TotalsSubscriber()));
     }
 
     void stop() {
@@ -103,6 +110,9 @@ final class TotalsClients {
         Schema schema = machine.getMetadata().schema();
         if (!clients.canSend(machine) || Cargo.listViews(schema).isEmpty()) {
             return;
+        }
+        if (!subscribers.isEmpty()) {
+            continueSubscription(machine, schema, random.nextInt(subscribers.size()));
         }
         int choice = random.nextInt(400);
         if (choice < 3) {
@@ -219,6 +229,36 @@ final class TotalsClients {
                 result -> {
                     if (!mayLoseWrites && !cluster.wasDamagedSince(startNanos)) {
                         checkPage(view, request, selectedMask, result, startNanos, source);
+                    }
+                },
+                failure -> isStalePlan(failure, schema, view));
+    }
+
+    /** The last view is dropped and created again, and the subscriber keeps its cursor. */
+    private void continueSubscription(Machine machine, Schema schema, int subscriberIndex) {
+        TotalsSubscriber subscriber = subscribers.get(subscriberIndex);
+        long startNanos = simulator.getNowNanos();
+        if (!subscriber.tryStartQuery(startNanos)) {
+            return;
+        }
+        int depot = subscriberIndex / 2;
+        List<Table> views = Cargo.listViews(schema);
+        Table view = subscriberIndex % 2 == 0 ? views.getFirst() : views.getLast();
+        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(view, List.of(Values.encodeInt(depot)), List.of()));
+        ReadRequest request =
+                Cargo.createRead(view, schema.version(), keys, false, random.nextInt(1, 8), random.nextBoolean());
+        String source = (request.isSerial() ? "serial subscription to " : "subscription to ") + view.name();
+        SubscriptionCursor cursor = subscriber.getCursor();
+        clients.send(
+                machine,
+                view.id(),
+                source,
+                database -> database.readPartitionChanges(view, request, cursor),
+                changes -> {
+                    ReadResult copy = subscriber.applyChanges(startNanos, changes);
+                    if (copy != null && !mayLoseWrites && !cluster.wasDamagedSince(startNanos)) {
+                        checkPage(view, request, 1 << depot, copy, startNanos, source);
+                        cluster.countEvent(changes.isReset() ? "reset_subscription" : "continued_subscription");
                     }
                 },
                 failure -> isStalePlan(failure, schema, view));

@@ -1,11 +1,5 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.schema.Values;
-import io.rangeview.schema.RowKeys;
-import io.rangeview.schema.KeyRange;
-import io.rangeview.schema.Table;
-import io.rangeview.request.ReadRequest;
-import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.rangeview.cluster.MetadataCommand;
@@ -19,7 +13,13 @@ import io.rangeview.cluster.role.Role;
 import io.rangeview.codec.Encodable;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.codec.Json;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import io.rangeview.replication.EncodableRaftMessage;
+import io.rangeview.request.ReadRequest;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedTransport;
 import io.rangeview.simulation.cluster.VersionRecording.MessageSample;
 import io.rangeview.transport.Channel;

@@ -3,13 +3,6 @@ package io.rangeview.simulation.subscription;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangeview.storage.Family;
-import io.rangeview.storage.StoreIterator;
-import io.rangeview.storage.WriteSet;
-import io.rangeview.storage.Store;
-import io.rangeview.schema.KeyRange;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.coordinator.Database;
 import io.rangeview.coordinator.subscription.PartitionChanges;
@@ -21,18 +14,25 @@ import io.rangeview.request.RequestException;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.request.subscription.WatchPosition;
+import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Cargo;
+import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
+import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.WriteSet;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -72,8 +72,9 @@ class SubscriptionTest {
                 }
                 followToEnd(subscriber);
                 List<List<Long>> expectedRows = readPartition();
-                long nowSeconds = TimeUnit.MICROSECONDS.toSeconds(callDatabase(database ->
-                        CompletableFuture.completedFuture(database.findClusterTimeMicros().orElseThrow())));
+                long nowSeconds =
+                        TimeUnit.MICROSECONDS.toSeconds(callDatabase(database -> CompletableFuture.completedFuture(
+                                database.findClusterTimeMicros().orElseThrow())));
                 if (subscriber.cursor.positions().stream().allMatch(position -> position.readSeconds() == nowSeconds)) {
                     assertThat(subscriber.rowsByKey.values())
                             .as("round %d", round)
@@ -113,7 +114,9 @@ class SubscriptionTest {
     @Test
     void sendsOnlyChangedRowsAndOtherwiseWaitsOneSecond() {
         createView(ViewKind.PLAIN);
-        writeRows(0, IntStream.range(0, 500).mapToObj(leg -> createInsert(leg, 1, 1)).toList());
+        writeRows(
+                0,
+                IntStream.range(0, 500).mapToObj(leg -> createInsert(leg, 1, 1)).toList());
         Subscriber subscriber = new Subscriber(100);
         followToEnd(subscriber);
         assertThat(subscriber.changeCount).isEqualTo(500);
@@ -252,7 +255,8 @@ class SubscriptionTest {
                     assertThat(query.future().exceptionNow()).isInstanceOf(RequestException.class);
                     assertThat(((RequestException) query.future().exceptionNow()).getKind())
                             .isNotEqualTo(RequestException.Kind.INVALID);
-                } else if (query.future().isDone() && subscriber.applyChanges(query.future().join())) {
+                } else if (query.future().isDone()
+                        && subscriber.applyChanges(query.future().join())) {
                     checkState(kind, subscriber.rowsByKey.values(), query.minWeights(), sentWeights);
                     endCount++;
                 }

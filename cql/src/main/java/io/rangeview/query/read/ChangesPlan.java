@@ -51,7 +51,8 @@ public final class ChangesPlan implements Plan {
         this.streamId = ChangeStreams.getStreamId(schema, table);
         if (streamId == ChangeStreams.NO_STREAM) {
             throw new QueryException.MissingMetadata(
-                    QueryException.Kind.INVALID, table.getQualifiedName() + " has no change stream; start one with ALTER TABLE ... WITH cdc = true");
+                    QueryException.Kind.INVALID,
+                    table.getQualifiedName() + " has no change stream; start one with ALTER TABLE ... WITH cdc = true");
         }
         checkClauses(statement);
         checkRelations(statement);

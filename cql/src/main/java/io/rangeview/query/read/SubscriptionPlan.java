@@ -81,7 +81,8 @@ public final class SubscriptionPlan implements Plan {
         resultColumns.add(compiler.createSpecification("operation", ScalarType.TEXT));
         resultColumns.add(compiler.createSpecification(CURSOR, ScalarType.TEXT));
         view.getPrimaryKey()
-                .forEach(column -> resultColumns.add(compiler.createSpecification("key_" + column.name(), column.type())));
+                .forEach(column ->
+                        resultColumns.add(compiler.createSpecification("key_" + column.name(), column.type())));
         valueColumns.forEach(
                 column -> resultColumns.add(compiler.createSpecification("new_" + column.name(), column.type())));
     }
@@ -89,7 +90,8 @@ public final class SubscriptionPlan implements Plan {
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
         SubscriptionCursor cursor = parseCursor(cursorTerm.evaluate(execution.scope()));
-        List<byte[]> partitionKey = keys.evaluatePartitionKeys(execution.scope()).getFirst();
+        List<byte[]> partitionKey =
+                keys.evaluatePartitionKeys(execution.scope()).getFirst();
         int pageSize = execution.options().pageSize();
         ReadRequest request = new ReadRequest(
                         view.id(),
@@ -97,7 +99,8 @@ public final class SubscriptionPlan implements Plan {
                         KeyRange.ofPrefix(RowKeys.encodeRowKey(view, partitionKey, List.of())),
                         false,
                         selectors,
-                        (int) Math.min(limit.evaluateLimit(execution.scope()), pageSize > 0 ? pageSize : DEFAULT_ROW_LIMIT),
+                        (int) Math.min(
+                                limit.evaluateLimit(execution.scope()), pageSize > 0 ? pageSize : DEFAULT_ROW_LIMIT),
                         execution.options().isSerial())
                 .withSuspectedPause(execution.client().origin().suspectedPauseMicros());
         return execution
@@ -132,7 +135,8 @@ public final class SubscriptionPlan implements Plan {
     private static void checkKeyRelations(List<Relation> relations, Table view) {
         if (relations.size() != view.partitionKey().size()
                 || !view.partitionKey().stream()
-                        .allMatch(column -> relations.stream().anyMatch(relation -> isEquality(relation, column.name())))) {
+                        .allMatch(column ->
+                                relations.stream().anyMatch(relation -> isEquality(relation, column.name())))) {
             throw createRestrictionError(view);
         }
     }
@@ -144,8 +148,9 @@ public final class SubscriptionPlan implements Plan {
     }
 
     private static RuntimeException createRestrictionError(Table view) {
-        return createInvalid("a subscription to " + view.getQualifiedName()
-                + " restricts each partition key column by =, and has cursor = 'snapshot' or the cursor of an earlier result");
+        return createInvalid(
+                "a subscription to " + view.getQualifiedName()
+                        + " restricts each partition key column by =, and has cursor = 'snapshot' or the cursor of an earlier result");
     }
 
     private static void checkSupport(Schema schema, Table view, List<Column> valueColumns) {
@@ -165,7 +170,8 @@ public final class SubscriptionPlan implements Plan {
 
     private static @Nullable SubscriptionCursor parseCursor(byte @Nullable [] text) {
         if (text == null || QueryOptions.isUnset(text)) {
-            throw createInvalid("the cursor must not be null; start with 'snapshot', and continue with that of the last row");
+            throw createInvalid(
+                    "the cursor must not be null; start with 'snapshot', and continue with that of the last row");
         }
         if (Values.decodeText(text).equals(START_CURSOR)) {
             return null;
@@ -202,12 +208,22 @@ public final class SubscriptionPlan implements Plan {
         for (int index = 0; index < rows.size(); index++) {
             List<byte @Nullable []> values = rows.get(index).values();
             RowCodec.writeValue(Values.encodeText(rows.get(index).operation()), output);
-            RowCodec.writeValue(index == rows.size() - 1 ? Values.encodeText(changes.cursor().formatText()) : null, output);
+            RowCodec.writeValue(
+                    index == rows.size() - 1
+                            ? Values.encodeText(changes.cursor().formatText())
+                            : null,
+                    output);
             for (int valueIndex = 0; valueIndex < resultColumns.size() - 2; valueIndex++) {
                 RowCodec.writeValue(valueIndex < values.size() ? values.get(valueIndex) : null, output);
             }
         }
-        return new QueryResult.Rows(resultColumns, rows.size(), List.of(output.finishArray()), null, changes.warnings(), changes.waitNanos());
+        return new QueryResult.Rows(
+                resultColumns,
+                rows.size(),
+                List.of(output.finishArray()),
+                null,
+                changes.warnings(),
+                changes.waitNanos());
     }
 
     private static List<byte @Nullable []> addPartitionKey(List<byte[]> partitionKey, List<byte @Nullable []> values) {

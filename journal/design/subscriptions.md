@@ -1,0 +1,70 @@
+# Subscriptions to a view partition
+
+## Problem
+
+One depot's screen read 13,243 changes of the base table to use 61, and no read was aligned with a cursor. A subscription must leave, at each `end`, a copy that equals
+one read of the partition. Neither the partition's size nor the number of waiting queries may enter the cost of a change. No option below was timed, except where it has a figure.
+
+## What the replica keeps
+
+| Option | Result |
+| --- | --- |
+| A stored log of each view's frames | Every view pays, also without subscribers. Expiries and totals have no frame to replay |
+| The coordinator compares two reads | Each change costs the partition's size, and the state is tied to one coordinator |
+| A log of row values in memory | A second reader for expiries, totals and large cells, beside the one that reads use |
+| **A log of changed keys in memory, whose rows a query reads from one snapshot** | Chosen. Rows come through the gate and the ordinary readers, so a query answers and fails as a read does. A hot key takes one entry |
+
+That log is a *watch*. All subscribers of a partition on one replica share it, and it has no state of any of them. So a cursor can be repeated, and a forged one harms only its own copy.
+A watch is lost with its process. A position in base log indexes would survive that, but needs one index for each base range in each cursor.
+
+## One state at each end
+
+Shards write concurrently, and a snapshot opens on any thread. A lock around both would let subscribers delay writes. Instead:
+
+1. A shard lists its batch's watched keys as *pending* before the write, and numbers them after it.
+2. A query takes the latest number, opens its snapshot, and then lists the keys after its cursor, pending ones included.
+
+The list then covers each key that differs, and the next cursor only writes that the snapshot has. The price is that a row which changes during a query can be sent twice.
+A write that began before the watch existed is not pending in it, so each shard counts the starts and ends of its writes. Only a query that scans the whole partition returns `end` before such a write has finished.
+
+A large partition takes many queries, and retains no snapshot between them. Each sends the changed keys first and then the next rows, so the position in the watch advances during the scan.
+
+Copies, catch-ups and staged rows pass through the same batches. Generations, peer copies and the removal of a range do not, but each starts a build of the view range, which the gate records. That invalidates all positions.
+
+Each bucket has a watch and a position of its own, as it has a snapshot of its own in a read. A reset of one resets all.
+
+## Expiries
+
+| Option | Result |
+| --- | --- |
+| Wait for the frames of the cleanup | An `end` shows rows that a read hides |
+| Keep only the partition's next expiry, and scan then | A large partition is scanned every second |
+| **Record the next change of each row that a query reads, hidden rows included** | Chosen. It covers rows, cells, elements, starts, key versions and partial rows alike. At that second the key counts as changed |
+
+A watch keeps the earliest expiries that fit a quarter of its account, and resets its subscribers at the first one that it has dropped. A scan that refills the list would avoid that reset.
+
+Totals are those of the replica's proven second. A `SERIAL` query reads the current second, so the next plain one went back in time, and the first version reset its subscriber: 3 times in 10 simulated seconds.
+The first guess, that the gate's proven second falls, did not explain those. But a read of totals is refused if an expiry follows the proven second, so the cursor now holds that second, and the watch keeps the highest one.
+
+## The key of a delete
+
+| Option | Result |
+| --- | --- |
+| Read the old row before each write | Subscribers delay writes |
+| Remember the keys that were sent | Memory of the partition's size |
+| **Decode the stored key** | Chosen. It gives one canonical value among those that compare equal |
+
+An upsert has the same canonical key, so that a client's map finds it. Only a decimal visibly changes, so such a key column also has `new_X`.
+
+## Waiting
+
+| Option | Result |
+| --- | --- |
+| A request that waits on the replica | It holds a permit for a second, counts as a slow call, and is repeated on other replicas |
+| The replica notifies coordinators | Registrations on each replica, which a lost message or a restart makes wrong |
+| **Each coordinator asks each node every 20 ms about all its waiting queries** | Chosen. It adds up to 20 ms, and a lost answer only delays a query until its 1 s ends |
+
+## Refused
+
+- A value that a view only references. The coordinator resolves it from the base row, which can be newer than the snapshot and have another key.
+- A view whose keys end with the base partition key, because two of its rows can have equal canonical keys.
