@@ -64,6 +64,15 @@ An upsert has the same canonical key, so that a client's map finds it. Only a de
 | The replica notifies coordinators | Registrations on each replica, which a lost message or a restart makes wrong |
 | **Each coordinator asks each node every 20 ms about all its waiting queries** | Chosen. It adds up to 20 ms, and a lost answer only delays a query until its 1 s ends |
 
+## Measurements
+
+One run, on cores that other processes shared at a load average of 30 to 50, so the latencies are no benchmark. Three nodes of 2 GiB, one client with the Java driver, on one machine.
+
+| Load | Result |
+| --- | --- |
+| 5,000 subscriptions to as many partitions, beside 1,000 writes/s for 50 s | 314,029 queries without an error or a second reset, and all copies equal to the table. 20 of 50,000 writes were not acknowledged, for a cause that the client did not record. From an acknowledgement to its subscriber in the second half: p50 12 ms, p99 23 ms |
+| A partition of 200,000 rows, scanned while 3,000 writes change it | One reset, 202,233 upserts, and a copy equal to a `SERIAL` read |
+
 ## Refused
 
 - A value that a view only references. The coordinator resolves it from the base row, which can be newer than the snapshot and have another key.

@@ -48,7 +48,11 @@ class DepotBoardIT {
 
     private static void insertParcel(CqlSession session, long id, String depot, String status, int grams) {
         session.execute(
-                "INSERT INTO dispatch.parcels (id, depot, status, grams) VALUES (?, ?, ?, ?)", id, depot, status, grams);
+                "INSERT INTO dispatch.parcels (id, depot, status, grams) VALUES (?, ?, ?, ?)",
+                id,
+                depot,
+                status,
+                grams);
     }
 
     private static Process startBoard(String address) throws Exception {

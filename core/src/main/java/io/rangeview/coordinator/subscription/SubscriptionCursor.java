@@ -2,6 +2,7 @@ package io.rangeview.coordinator.subscription;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.codec.Checksums;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.request.subscription.WatchPosition;
 import java.util.Base64;
@@ -22,6 +23,7 @@ public record SubscriptionCursor(long selectionHash, boolean isAtEnd, List<Watch
         ByteWriter writer =
                 new ByteWriter().writeByte(FORMAT).writeLong(selectionHash).writeBoolean(isAtEnd);
         writer.writeList(positions, WatchPosition::writeTo);
+        writer.writeInt(Checksums.computeCrc32c(writer.getArray(), 0, writer.getLength()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.finishArray());
     }
 
@@ -34,12 +36,20 @@ public record SubscriptionCursor(long selectionHash, boolean isAtEnd, List<Watch
             }
             SubscriptionCursor cursor = new SubscriptionCursor(
                     reader.readLong(), reader.readBoolean(), reader.readList(WatchPosition::readFrom));
-            boolean isValid = !reader.hasRemaining()
-                    && cursor.positions.stream()
-                            .allMatch(position -> position.sequence() >= 0 && position.readSeconds() >= 0);
+            int checksum = Checksums.computeCrc32c(reader.getArray(), 0, reader.getPosition());
+            boolean isValid = reader.readInt() == checksum
+                    && !reader.hasRemaining()
+                    && cursor.positions.stream().allMatch(cursor::isValidPosition);
             return isValid ? cursor : null;
         } catch (DecodingException | IllegalArgumentException _) {
             return null;
         }
+    }
+
+    /** The waiting queries of all clients share one message, so their positions must be short. */
+    private boolean isValidPosition(WatchPosition position) {
+        return position.sequence() >= 0
+                && position.readSeconds() >= 0
+                && !(isAtEnd && position.unscannedSuffix() != null);
     }
 }

@@ -1,7 +1,7 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import io.rangeview.coordinator.Database;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;

@@ -2,8 +2,10 @@ package io.rangeview.simulation.subscription;
 
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.cluster.job.JobKind;
+import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.Database;
 import io.rangeview.coordinator.subscription.PartitionChanges;
 import io.rangeview.coordinator.subscription.SubscriptionCursor;
@@ -200,7 +202,7 @@ class SubscriptionTest {
                 new SubscriptionCursor(hash, true, List.of(valid, valid))));
         for (WatchPosition position : List.of(
                 new WatchPosition(0, 0, 0, 0, null),
-                new WatchPosition(-1, 1, 0, 0, new byte[] {-1}),
+                new WatchPosition(-1, 1, 0, 0, null),
                 new WatchPosition(valid.nodeId(), valid.watchId() + 1, valid.sequence(), 0, null),
                 new WatchPosition(valid.nodeId(), valid.watchId(), Long.MAX_VALUE, 0, null),
                 new WatchPosition(valid.nodeId(), valid.watchId(), valid.sequence(), Long.MAX_VALUE, null))) {
@@ -213,6 +215,34 @@ class SubscriptionTest {
             assertThat(changes.isReset()).as("%s", cursor).isTrue();
             assertThat(changes.upsertedRows()).hasSize(1);
         }
+    }
+
+    @Test
+    void refusesDamagedCursorsAndAnEndWithinAScan() {
+        WatchPosition position = new WatchPosition(1, 2, 3, 4, new byte[] {5});
+        byte[] text = Values.encodeText(new SubscriptionCursor(6, false, List.of(position)).formatText());
+        assertThat(SubscriptionCursor.parseText(text)).isNotNull();
+
+        for (int index = 0; index < text.length - 1; index++) {
+            byte[] damagedText = text.clone();
+            damagedText[index] = (byte) (text[index] == 'A' ? 'B' : 'A');
+            assertThat(SubscriptionCursor.parseText(damagedText)).isNull();
+            assertThat(SubscriptionCursor.parseText(Arrays.copyOf(text, index))).isNull();
+        }
+        String endText = new SubscriptionCursor(6, true, List.of(position)).formatText();
+        assertThat(SubscriptionCursor.parseText(Values.encodeText(endText))).isNull();
+    }
+
+    @Test
+    void needsFeatureVersion8() {
+        ShipmentCluster oldCluster = ShipmentCluster.createWithFeatureVersion(1, 3, 4, FeatureVersions.DATA_PATH - 1);
+        Machine machine = oldCluster.getMachine(0);
+        oldCluster.waitFor(oldCluster.call(machine, node -> node.getDatabase().changeSchema(Cargo::addTable)));
+        oldCluster.waitFor(oldCluster.call(machine, node -> node.getDatabase().changeSchema(ViewKind.PLAIN::addView)));
+
+        assertThatThrownBy(() -> oldCluster.waitFor(
+                        oldCluster.call(machine, node -> new Subscriber(1).startQuery(node.getDatabase(), false))))
+                .hasMessageContaining("upgrade --finalize");
     }
 
     /**
