@@ -76,6 +76,25 @@ class SubscriptionIT {
     }
 
     @Test
+    void followsBucketsOfACompoundPartitionThroughASwap() throws Exception {
+        session.execute("CREATE TABLE k.docks (id int PRIMARY KEY, depot text, hall int, tags set<int>)");
+        String definition = " AS SELECT * FROM k.docks WHERE depot IS NOT NULL AND hall IS NOT NULL";
+        createView("halls" + definition + " PRIMARY KEY ((depot, hall), id) WITH buckets = 4");
+        createView("tagged" + definition + " AND tags CONTAINS 2 PRIMARY KEY ((depot, hall), id)");
+        session.execute("UPDATE k.docks SET depot = 'oslo', hall = 3, tags = {1} WHERE id IN (1, 2, 3)");
+        var halls = new PartitionSubscription(
+                session, "k", "halls", List.of(), "hall = ? AND depot = ?", List.of(3, "oslo"));
+        assertChanges(halls, "reset", "upsert oslo 3 1 [1]", "upsert oslo 3 2 [1]", "upsert oslo 3 3 [1]");
+
+        session.execute("UPDATE k.docks SET tags = tags + {2} WHERE id = 2");
+        session.execute("UPDATE k.docks SET hall = 4 WHERE id = 3");
+        assertChanges(halls, "upsert oslo 3 2 [1, 2]", "delete oslo 3 3 []");
+
+        session.execute("ALTER MATERIALIZED VIEW k.halls SWAP WITH k.tagged");
+        assertChanges(halls, "reset", "upsert oslo 3 2 [1, 2]");
+    }
+
+    @Test
     void commandPrintsAPartition() throws Exception {
         session.execute("INSERT INTO k.notes (id, depot, size) VALUES (1, 'oslo', 5)");
 
