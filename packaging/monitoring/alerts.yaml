@@ -47,6 +47,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The continuous backup is {{ $value | humanizeDuration }} behind. See docs/backup.md."
+      - alert: RangeviewStandbyLagging
+        expr: max by (job) (rangeview_standby_lag_seconds) > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind its primary. See docs/standby.md."
       - alert: RangeviewArchiveGap
         expr: time() - max by (job) (rangeview_archive_last_gap_timestamp_seconds) < 3600
         labels: {severity: warning}

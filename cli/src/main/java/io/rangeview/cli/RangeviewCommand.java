@@ -34,6 +34,8 @@ import io.rangeview.cli.operations.StatusCommand;
 import io.rangeview.cli.operations.UndropCommand;
 import io.rangeview.cli.operations.UpgradeCommand;
 import io.rangeview.cli.shell.ShellCommand;
+import io.rangeview.cli.standby.FenceCommand;
+import io.rangeview.cli.standby.StandbyCommand;
 import io.rangeview.cli.transfer.CompareCommand;
 import io.rangeview.cli.transfer.ExportCommand;
 import io.rangeview.cli.transfer.ImportCommand;
@@ -87,6 +89,8 @@ public final class RangeviewCommand {
                     BackupCommand.class,
                     RestoreCommand.class,
                     UndropCommand.class,
+                    StandbyCommand.class,
+                    FenceCommand.class,
                     ReplicationCommand.class,
                     UpgradeCommand.class,
                     RemoveNodeCommand.class,

@@ -8,6 +8,7 @@ import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.Layer;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.format.RangeImage;
+import io.rangeview.backup.format.StandbyFiles;
 import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.Job;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the backups that no restore within {@link BackupOptions#keepSeconds} needs, with their archives. It deletes only layers that such a
@@ -33,6 +35,7 @@ final class BackupPruner {
 
     private final Driver driver;
     private final Set<String> keptLayerPrefixes = new HashSet<>();
+    private @Nullable String standbyBackupName;
     private boolean isPeriodCovered;
     private boolean hasSeriesBeforeCutoff;
 
@@ -47,7 +50,12 @@ final class BackupPruner {
         }
         long cutoffMicros = driver.getClusterTimeMicros() - TimeUnit.SECONDS.toMicros(options.keepSeconds());
         List<String> obsoleteNames = new ArrayList<>();
-        return driver.listFiles(Manifest.DIRECTORY)
+        return driver.steps()
+                .awaitResult(new StandbyFiles(driver.getStorage(), options.location()).findOldestPosition())
+                .thenCompose(name -> {
+                    standbyBackupName = name.orElse(null);
+                    return driver.listFiles(Manifest.DIRECTORY);
+                })
                 .thenCompose(sizesByName -> driver.steps()
                         .runForEach(
                                 Manifest.listBackupNames(sizesByName).reversed(),
@@ -64,10 +72,12 @@ final class BackupPruner {
     /** Takes the backups newest first. A backup that the {@link Archiver} has skipped has no series, and an earlier series covers its times. */
     private CompletableFuture<?> classifyBackup(String name, long cutoffMicros, List<String> obsoleteNames) {
         return driver.listRounds(name).thenCompose(series -> {
-            CompletableFuture<?> step =
-                    !isPeriodCovered || isBeingRestored(name) || isSeriesRequired(series, cutoffMicros)
-                            ? keepBackup(name, cutoffMicros)
-                            : completedFuture(obsoleteNames.add(name));
+            CompletableFuture<?> step = !isPeriodCovered
+                            || isBeingRestored(name)
+                            || (standbyBackupName != null && name.compareTo(standbyBackupName) >= 0)
+                            || isSeriesRequired(series, cutoffMicros)
+                    ? keepBackup(name, cutoffMicros)
+                    : completedFuture(obsoleteNames.add(name));
             return step.thenRun(() ->
                     hasSeriesBeforeCutoff |= isPeriodCovered && !series.rounds().isEmpty());
         });

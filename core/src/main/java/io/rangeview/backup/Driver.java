@@ -24,12 +24,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** What one attempt at one phase of a backup or restore job works with. */
-record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhaseProgress progress, Steps steps) {
-    BackupOptions getOptions() {
+public record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhaseProgress progress, Steps steps) {
+    public BackupOptions getOptions() {
         return Objects.requireNonNull(job.specification().backup());
     }
 
-    BackupStorage getStorage() {
+    public BackupStorage getStorage() {
         return environment.storage();
     }
 
@@ -37,12 +37,12 @@ record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhasePr
         return environment.database();
     }
 
-    ClusterMetadata getMetadata() {
+    public ClusterMetadata getMetadata() {
         return getDatabase().getMetadata();
     }
 
     /** Returns a driver whose finished tasks count for no progress of the job. */
-    Driver withSeparateProgress() {
+    public Driver withSeparateProgress() {
         PhaseProgress separateProgress = new PhaseProgress(job);
         separateProgress.clearFinishedRanges();
         return new Driver(environment, channel, job, separateProgress, steps);
@@ -53,7 +53,7 @@ record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhasePr
                 .thenCompose(file -> steps.runOnWorker(() -> BackupFile.decodeJson(name, file, type)));
     }
 
-    CompletableFuture<Manifest> readManifest(String backupName) {
+    public CompletableFuture<Manifest> readManifest(String backupName) {
         return readJsonFile(Manifest.getFileName(backupName), Manifest.class);
     }
 
@@ -62,16 +62,16 @@ record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhasePr
                 .thenCompose(file -> steps.runOnWorker(() -> ArchiveSegment.decodeSchema(segmentName, file, version)));
     }
 
-    CompletableFuture<ArchiveSeries> listRounds(String backupName) {
+    public CompletableFuture<ArchiveSeries> listRounds(String backupName) {
         return steps.awaitResult(
                 ArchiveSeries.listRounds(getStorage(), getOptions().location(), backupName));
     }
 
-    CompletableFuture<Map<String, Long>> listFiles(String directory) {
+    public CompletableFuture<Map<String, Long>> listFiles(String directory) {
         return steps.awaitResult(getStorage().listFiles(getOptions().location(), directory));
     }
 
-    CompletableFuture<ClusterMetadata> refreshMetadata() {
+    public CompletableFuture<ClusterMetadata> refreshMetadata() {
         return steps.awaitResult(getDatabase().refreshMetadata());
     }
 
@@ -81,13 +81,13 @@ record Driver(TaskEnvironment environment, TaskChannel channel, Job job, PhasePr
                 .orElseThrow(() -> BackupException.createUnavailable("it " + ClusterClock.UNSYNCHRONIZED_CAUSE));
     }
 
-    List<Long> listReachableReplicas(int range) {
+    public List<Long> listReachableReplicas(int range) {
         return getMetadata().ranges().get(range).replicas().stream()
                 .filter(channel::isReachable)
                 .toList();
     }
 
-    List<Long> listReachableMembers() {
+    public List<Long> listReachableMembers() {
         return getMetadata().members().stream()
                 .map(Member::getId)
                 .filter(channel::isReachable)

@@ -10,14 +10,14 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The ranges that a phase has finished. It is reported as a bit set, from which the next driver continues. */
-final class PhaseProgress {
+public final class PhaseProgress {
     private final int phase;
     private final BitSet finishedRanges = new BitSet();
     private int rangeCount;
     private long byteCount;
     private long rowCount;
 
-    PhaseProgress(Job job) {
+    public PhaseProgress(Job job) {
         this.phase = job.phase();
         for (JobProgress report : job.progress().values()) {
             finishedRanges.or(BitSet.valueOf(

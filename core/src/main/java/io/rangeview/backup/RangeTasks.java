@@ -19,7 +19,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one task for each unfinished range of a phase, a few at a time on each node. */
-final class RangeTasks {
+public final class RangeTasks {
     private static final int DEFAULT_MAX_TASKS_PER_NODE = 4;
     private static final int MAX_SCANS_PER_SHARD = 2;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -41,7 +41,7 @@ final class RangeTasks {
      * @param candidateFinder returns the nodes that can run the task of a range
      * @param isRepeatable whether a task whose node is unavailable is repeated. Otherwise that fails all
      */
-    RangeTasks(
+    public RangeTasks(
             Driver driver,
             int rangeCount,
             IntFunction<List<Long>> candidateFinder,
@@ -62,7 +62,7 @@ final class RangeTasks {
     }
 
     /** Returns the results by range. */
-    CompletableFuture<Map<Integer, TaskResult>> runTasks() {
+    public CompletableFuture<Map<Integer, TaskResult>> runTasks() {
         pollTasks();
         return future;
     }

@@ -98,6 +98,9 @@ public final class RemovalMonitor {
             return completedFuture(false);
         }
         measureIfDue(metadata.schema());
+        if (metadata.schema().getMode().findWriteRefusal() != null) {
+            return steps.awaitDelay(CHECK_INTERVAL_NANOS);
+        }
         List<Removal> expiredRemovals =
                 removals.stream().filter(this::isExpired).toList();
         CompletableFuture<?> release = awaitTruncations(expiredRemovals)

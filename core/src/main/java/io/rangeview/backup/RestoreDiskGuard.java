@@ -15,18 +15,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Fails a restore whose rows do not fit on the disk of a replica. It waits for no node that is down. */
-final class RestoreDiskGuard {
+public final class RestoreDiskGuard {
     private static final long RESTART_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Driver driver;
     private final Set<Long> monitoredNodeIds = new HashSet<>();
 
-    RestoreDiskGuard(Driver driver) {
+    public RestoreDiskGuard(Driver driver) {
         this.driver = driver;
     }
 
     /** Fails if a node lacks the space for its share of the rows that {@code verifiedRanges} have measured. */
-    CompletableFuture<Boolean> checkSpace(Collection<TaskResult> verifiedRanges) {
+    public CompletableFuture<Boolean> checkSpace(Collection<TaskResult> verifiedRanges) {
         Map<Integer, Long> bytesByRange = new HashMap<>();
         for (TaskResult result : verifiedRanges) {
             result.valuesByRange().forEach((range, byteCount) -> bytesByRange.merge(range, byteCount, Long::sum));

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param images by range index of the backup
  * @param cuts likewise, or empty for the backup alone
  */
-record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, List<RangeCut> cuts) {
+public record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, List<RangeCut> cuts) {
     private static final int MAX_CUT_ITERATIONS = 32;
 
     /** The transactions of a cut, as in {@link Task.FindCut}. */
@@ -74,7 +74,7 @@ record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> images, L
     }
 
     /** The files that it reads never change, so every phase gets the same result, unless nodes of another release select the entries. */
-    static CompletableFuture<RestoreSource> readSource(Driver driver) {
+    public static CompletableFuture<RestoreSource> readSource(Driver driver) {
         BackupOptions options = driver.getOptions();
         return driver.readManifest(options.backupName())
                 .thenCompose(manifest -> options.restoreTimeMicros() == 0

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.job.StandbyState;
 import io.rangeview.cluster.role.Grant;
 import io.rangeview.cluster.role.PasswordHash;
 import io.rangeview.cluster.role.Permission;
@@ -20,6 +21,9 @@ public sealed interface MetadataCommand
                 MetadataCommand.RunAsRole,
                 MetadataCommand.UpdateSchema,
                 MetadataCommand.PublishRestore,
+                MetadataCommand.SetFence,
+                MetadataCommand.StartStandby,
+                MetadataCommand.UpdateStandby,
                 MetadataCommand.RemoveNode,
                 MetadataCommand.OverrideRange,
                 MetadataCommand.SetReplicaLayout,
@@ -57,6 +61,18 @@ public sealed interface MetadataCommand
 
     /** Applies {@code update}, creates those of {@code roles} that do not exist, and ends the phase of the restore, all or none. */
     record PublishRestore(long jobId, UpdateSchema update, List<Role> roles) implements MetadataCommand {}
+
+    /** Sets a new fence or lifts it, if the {@code ClusterMode} has {@code expectedModeVersion}. It needs feature version 8, like the next two. */
+    record SetFence(long expectedModeVersion, boolean isFenced) implements MetadataCommand {}
+
+    /** Makes a new cluster a standby of the archive at {@code location}, and returns the id of its job. */
+    record StartStandby(String location, StandbyState state) implements MetadataCommand {}
+
+    /** Replaces the standby's state if {@code state} has the next revision, and takes those of the primary's schema and roles that are not null. */
+    record UpdateStandby(
+            StandbyState state,
+            @Nullable Schema sourceSchema,
+            @Nullable List<Role> roles) implements MetadataCommand {}
 
     /** Moves a live or dead member's replicas to the others, then removes it. */
     record RemoveNode(long nodeId) implements MetadataCommand {}

@@ -35,6 +35,7 @@ import io.rangeview.request.SnapshotId;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.ClusterClock;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.schema.ClusterMode;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.Schema;
@@ -240,17 +241,26 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public <T> CompletableFuture<T> write(PartitionWrite write, T result) {
-        return issueBounds.submitWrite(write, boundedWrite -> writeRouter.write(boundedWrite, result));
+        RequestException refusal = ModeGate.findWriteRefusal(getMetadata(), write);
+        return refusal != null
+                ? CompletableFuture.failedFuture(refusal)
+                : issueBounds.submitWrite(write, boundedWrite -> writeRouter.write(boundedWrite, result));
     }
 
     @Override
     public CompletableFuture<Void> checkWrite(PartitionWrite write) {
-        return issueBounds.submitWrite(write, writeRouter::checkWrite);
+        RequestException refusal = ModeGate.findWriteRefusal(getMetadata(), write);
+        return refusal != null
+                ? CompletableFuture.failedFuture(refusal)
+                : issueBounds.submitWrite(write, writeRouter::checkWrite);
     }
 
     @Override
     public CompletableFuture<ConditionResult> writeIf(PartitionWrite write) {
-        return issueBounds.submitWrite(write, writeRouter::writeIf);
+        RequestException refusal = ModeGate.findWriteRefusal(getMetadata(), write);
+        return refusal != null
+                ? CompletableFuture.failedFuture(refusal)
+                : issueBounds.submitWrite(write, writeRouter::writeIf);
     }
 
     @Override
@@ -263,6 +273,13 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<ConditionalBatchResult> writeBatchIf(List<PartitionWrite> writes) {
+        ClusterMetadata metadata = getMetadata();
+        for (PartitionWrite write : writes) {
+            RequestException refusal = ModeGate.findWriteRefusal(metadata, write);
+            if (refusal != null) {
+                return CompletableFuture.failedFuture(refusal);
+            }
+        }
         return batchGate.runBatch(() -> transactions.runTransaction(writes));
     }
 
@@ -319,6 +336,10 @@ public final class ClusterDatabase implements Database {
 
     @Override
     public CompletableFuture<ReadResult> readChanges(ChangeRequest request) {
+        if (getMetadata().schema().isStandby()) {
+            return CompletableFuture.failedFuture(new RequestException(
+                    RequestException.Kind.INVALID, "A standby has no change streams. They begin at its promotion"));
+        }
         return readRouter
                 .startRead(layout.getRange(request.cursor().firstToken()), new RangeRequest.ChangeRead(request))
                 .thenApply(result -> requireNonNull(result));
@@ -396,6 +417,11 @@ public final class ClusterDatabase implements Database {
             }
         }
         return true;
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitMode(ClusterMode mode) {
+        return awaitSchema(mode.version(), 0);
     }
 
     /** Waits until every range from {@code firstRange} on has committed {@code schemaVersion}. */

@@ -20,6 +20,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.RetainedCut;
 import io.rangeview.request.SnapshotId;
 import io.rangeview.request.stream.ChangeRequest;
+import io.rangeview.schema.ClusterMode;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
@@ -247,5 +248,10 @@ public interface Database {
         return statement.command() == null
                 ? CompletableFuture.completedFuture(CommandResult.ACCEPTED)
                 : submitRoleCommand(statement.command());
+    }
+
+    /** Waits until every range has applied the schema that has set {@code mode}, and the batches that were prepared before it. */
+    default CompletableFuture<Void> awaitMode(ClusterMode mode) {
+        return awaitSchemaInAllRanges();
     }
 }

@@ -131,6 +131,10 @@ final class ReadRouter {
     private <T> CompletableFuture<T> readWhenSynchronized(
             ReadRequest plannedRequest, int remainingPollCount, Function<ReadRequest, CompletableFuture<T>> reader) {
         if (clock.isSynchronized()) {
+            RequestException refusal = ModeGate.findReadRefusal(metadataService.getMetadata(), clock);
+            if (refusal != null) {
+                return CompletableFuture.failedFuture(refusal);
+            }
             return reader.apply(plannedRequest
                     .withNowSeconds(clock.getCausalSeconds())
                     .withUncertainty(clock.getUncertaintySeconds()));

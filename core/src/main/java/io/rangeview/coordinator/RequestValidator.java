@@ -17,6 +17,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.command.RestoredRows;
+import io.rangeview.table.command.StandbyImages;
 import io.rangeview.table.row.RowMutation;
 import java.util.List;
 
@@ -120,6 +121,22 @@ final class RequestValidator {
                 require(layout.getRange(RowKeys.getToken(row.key())) == range, "its row is in another range");
                 RestoredRows.checkRow(row);
             }
+            return;
+        }
+        if (kind == WriteKind.STANDBY_IMAGES) {
+            StandbyImages images = StandbyImages.readFrom(reader);
+            for (byte[] key : images.listKeys()) {
+                require(
+                        key.length >= RowKeys.TOKEN_PREFIX_BYTES && layout.getRange(RowKeys.getToken(key)) == range,
+                        "its row is in another range");
+            }
+            KeyRange keys = images.replacedKeys();
+            require(
+                    keys == null
+                            || keys.intersect(RowKeys.getKeyRange(RowKeys.getTableId(keys.start()), layout, range))
+                                    .equals(keys),
+                    "its keys are outside its table or range");
+            images.rows().stream().filter(row -> row.record() != null).forEach(RestoredRows::checkRow);
             return;
         }
         if (kind == WriteKind.BATCH_ABORT) {

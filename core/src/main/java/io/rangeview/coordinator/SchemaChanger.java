@@ -6,6 +6,7 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.MetadataService;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.ChangeStreams;
+import io.rangeview.schema.ClusterMode;
 import io.rangeview.schema.IndexedTerm;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.StalenessDecrease;
@@ -54,7 +55,8 @@ final class SchemaChanger {
                     if (newSchema.version() == oldSchema.version()) {
                         return CompletableFuture.completedFuture(false);
                     }
-                    String refusal = metadata.features().findRefusal(newSchema);
+                    String refusal = ClusterMode.findSchemaRefusal(oldSchema, newSchema);
+                    refusal = refusal != null ? refusal : metadata.features().findRefusal(newSchema);
                     if (refusal != null) {
                         throw new RequestException(RequestException.Kind.INVALID, refusal);
                     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangeview.backup.ArchiveWorker;
 import io.rangeview.backup.DriverWorker;
+import io.rangeview.backup.standby.StandbyWorker;
 import io.rangeview.backup.task.TaskChannel;
 import io.rangeview.backup.task.TaskEnvironment;
 import io.rangeview.cluster.job.Job;
@@ -45,6 +46,9 @@ record JobWorkerFactory(
         long nodeId = shard.getRuntime().nodeId();
         if (job.getKind() == JobKind.ARCHIVE) {
             return new ArchiveWorker(backupEnvironment, backupChannel, job.id());
+        }
+        if (job.getKind() == JobKind.STANDBY) {
+            return new StandbyWorker(backupEnvironment, backupChannel, job);
         }
         if (job.getKind().hasDriver()) {
             return new DriverWorker(backupEnvironment, backupChannel, job);

@@ -44,7 +44,7 @@ public record EncodedWrite(WriteKind kind, long schemaVersion, byte[] payload, b
         return kind.hasPartitionWrite()
                 ? PartitionWrite.readFrom(new ByteReader(payload)).operations().stream()
                         .anyMatch(RowOperation::addsData)
-                : kind == WriteKind.RESTORE;
+                : kind == WriteKind.RESTORE || kind == WriteKind.STANDBY_IMAGES;
     }
 
     @Override

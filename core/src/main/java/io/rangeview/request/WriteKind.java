@@ -27,7 +27,9 @@ public enum WriteKind {
     /** Any later step of a transaction. */
     TRANSACTION_STEP,
     /** Applies a stored part of a committed transaction. No entry has this kind. */
-    COMMITTED_PART;
+    COMMITTED_PART,
+    /** Stores changes of the primary in its standby. It needs feature version 8. */
+    STANDBY_IMAGES;
 
     private static final WriteKind[] KINDS = values();
 
@@ -49,7 +51,11 @@ public enum WriteKind {
     }
 
     public boolean hasPartitionWrite() {
-        return this != BATCH_LOG && this != RESTORE && this != BATCH_ABORT && this != TRANSACTION_STEP;
+        return this != BATCH_LOG
+                && this != RESTORE
+                && this != STANDBY_IMAGES
+                && this != BATCH_ABORT
+                && this != TRANSACTION_STEP;
     }
 
     public static WriteKind readFrom(ByteReader reader) {

@@ -21,9 +21,9 @@ public final class ChangeStreams {
 
     private ChangeStreams() {}
 
-    /** Returns the id of the stream of a table of {@code schema}, or {@link #NO_STREAM}. A table that clients cannot name has none. */
+    /** Returns the id of the stream of a table of {@code schema}, or {@link #NO_STREAM}. A table that clients cannot name has none, nor has a standby. */
     public static int getStreamId(Schema schema, Table table) {
-        String text = table.options().get(ID_OPTION);
+        String text = schema.isStandby() ? null : table.options().get(ID_OPTION);
         Table namedTable = text == null ? null : schema.findTable(table.keyspace(), table.name());
         return text == null || namedTable == null || namedTable.id() != table.id() ? NO_STREAM : Integer.parseInt(text);
     }

@@ -48,6 +48,10 @@ public final class Schema {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     private final boolean isArchived;
 
+    /** Null for {@link ClusterMode#INITIAL}. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private final @Nullable ClusterMode mode;
+
     private final transient List<Table> views;
     private final transient Map<String, Keyspace> keyspacesByName = new HashMap<>();
     private final transient Map<String, Map<String, Table>> tablesByKeyspace = new HashMap<>();
@@ -57,7 +61,7 @@ public final class Schema {
 
     /** Creates a schema whose tables were never altered. */
     public Schema(long version, List<Keyspace> keyspaces, List<Table> tables, int nextTableId) {
-        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), false);
+        this(version, keyspaces, tables, nextTableId, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), false, null);
     }
 
     /** {@code planVersions} and {@code typeVersions} are null in the JSON of release 0.1.0, and the later maps also in that of 0.2.0. */
@@ -72,7 +76,9 @@ public final class Schema {
             @JsonProperty("drop_versions") @Nullable Map<Integer, Long> dropVersions,
             @JsonProperty("staleness_decreases") @Nullable Map<String, StalenessDecrease> stalenessDecreases,
             @JsonProperty("removals") @Nullable List<Removal> removals,
-            @JsonProperty("is_archived") boolean isArchived) {
+            @JsonProperty("is_archived") boolean isArchived,
+            @JsonProperty("mode") @Nullable ClusterMode mode) {
+        this.mode = mode;
         this.version = version;
         this.keyspaces = List.copyOf(keyspaces);
         this.tables = List.copyOf(tables);
@@ -155,7 +161,8 @@ public final class Schema {
                 dropVersions,
                 stalenessDecreases,
                 newRemovals,
-                isArchived);
+                isArchived,
+                mode);
     }
 
     /** Returns whether the ranges log the changes of all tables for a continuous backup. */
@@ -177,7 +184,52 @@ public final class Schema {
                         dropVersions,
                         stalenessDecreases,
                         removals,
-                        newIsArchived);
+                        newIsArchived,
+                        mode);
+    }
+
+    public ClusterMode getMode() {
+        return mode == null ? ClusterMode.INITIAL : mode;
+    }
+
+    public boolean isStandby() {
+        return getMode().kind() == ClusterMode.Kind.STANDBY;
+    }
+
+    /** Returns the next version, in which all plans for base tables are stale. So a range refuses the writes that an earlier mode has admitted. */
+    public Schema withMode(ClusterMode.Kind kind, String location) {
+        Map<Integer, Long> newPlanVersions = new HashMap<>(planVersions);
+        tables.stream().filter(table -> !table.isView()).forEach(table -> newPlanVersions.put(table.id(), version + 1));
+        return new Schema(
+                version + 1,
+                keyspaces,
+                tables,
+                nextTableId,
+                newPlanVersions,
+                typeVersions,
+                dropVersions,
+                stalenessDecreases,
+                removals,
+                isArchived,
+                new ClusterMode(kind, version + 1, location));
+    }
+
+    /** Returns the next version, with the content and the ids of {@code source}, which is another cluster's and has unrelated versions. */
+    public Schema withContentOf(Schema source) {
+        Schema next = withContent(source.keyspaces, source.tables);
+        return new Schema(
+                        next.version,
+                        source.keyspaces,
+                        source.tables,
+                        Math.max(nextTableId, source.nextTableId),
+                        next.planVersions,
+                        next.typeVersions,
+                        next.dropVersions,
+                        next.stalenessDecreases,
+                        source.removals,
+                        isArchived,
+                        mode)
+                .withIndexStalenessDecreases(this);
     }
 
     public @Nullable Table findTable(String keyspace, String name) {
@@ -310,7 +362,8 @@ public final class Schema {
                 computeDropVersions(newKeyspaces, newTables),
                 computeStalenessDecreases(newTables),
                 Removals.excludeTables(removals, newTableIds::contains),
-                isArchived);
+                isArchived,
+                mode);
     }
 
     private boolean outdatesPlans(Table newTable) {
@@ -362,7 +415,8 @@ public final class Schema {
                 dropVersions,
                 newDecreases,
                 removals,
-                isArchived);
+                isArchived,
+                mode);
     }
 
     /** Returns an equal schema that uses the instances of {@code other} for the tables that are equal in both. */
@@ -382,7 +436,8 @@ public final class Schema {
                 dropVersions,
                 stalenessDecreases,
                 removals.equals(other.removals) ? other.removals : removals,
-                isArchived);
+                isArchived,
+                mode);
     }
 
     /** Returns the same content with a higher version and a higher next table id. */
@@ -397,7 +452,8 @@ public final class Schema {
                 dropVersions,
                 stalenessDecreases,
                 removals,
-                isArchived);
+                isArchived,
+                mode);
     }
 
     @Override
@@ -410,6 +466,7 @@ public final class Schema {
                 && dropVersions.equals(schema.dropVersions)
                 && stalenessDecreases.equals(schema.stalenessDecreases)
                 && isArchived == schema.isArchived
+                && Objects.equals(mode, schema.mode)
                 && removals.equals(schema.removals)
                 && keyspaces.equals(schema.keyspaces)
                 && tables.equals(schema.tables);

@@ -85,6 +85,30 @@ public final class AdminClient {
         return sendRequest("POST", "/v1/undrop/release", request, UndropResponse.class);
     }
 
+    public StandbyStatus getStandbyStatus() {
+        return sendRequest("GET", "/v1/standby", null, StandbyStatus.class);
+    }
+
+    public StandbyStatus startStandby(StandbyRequest.Start request) {
+        return sendRequest("POST", "/v1/standby/start", request, StandbyStatus.class);
+    }
+
+    public StandbyStatus promoteStandby(StandbyRequest.Promote request) {
+        return sendRequest("POST", "/v1/standby/promote", request, StandbyStatus.class);
+    }
+
+    public StandbyRequest.Fence startFence() {
+        return sendRequest("POST", "/v1/fence", Map.of(), StandbyRequest.Fence.class);
+    }
+
+    public StandbyRequest.Fence advanceFence(StandbyRequest.Fence fence) {
+        return sendRequest("POST", "/v1/fence/advance", fence, StandbyRequest.Fence.class);
+    }
+
+    public MessageResponse liftFence() {
+        return sendRequest("POST", "/v1/fence/lift", Map.of(), MessageResponse.class);
+    }
+
     public BackupList listBackups(String location) {
         return sendRequest("POST", "/v1/backup/list", BackupRequest.ofLocation(location), BackupList.class);
     }

@@ -2,6 +2,7 @@ package io.rangeview.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.ArchiveProgress;
 import io.rangeview.cluster.job.Job;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param archive null without a continuous backup
  * @param failures the backups that have failed since the last complete one, oldest first
+ * @param standby null unless the cluster is a standby or fenced
  */
 public record BackupStatus(
         long lastBackupEndTimeMillis,
         long lastBackupAgeMillis,
         @Nullable Archive archive,
-        List<Failure> failures) {
+        List<Failure> failures,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StandbyStatus standby) {
     /** A failed backup job. */
     public record Failure(long jobId, String location, long endTimeMillis, String cause) {}
 
@@ -60,7 +63,10 @@ public record BackupStatus(
                 endMillis,
                 endMillis == 0 ? 0 : Math.max(0, nowMillis - endMillis),
                 job == null ? null : describeArchive(job, nowMillis),
-                listFailures(metadata, endMillis));
+                listFailures(metadata, endMillis),
+                metadata.schema().getMode().findWriteRefusal() == null
+                        ? null
+                        : StandbyStatus.fromMetadata(metadata, nowMillis));
     }
 
     private static List<Failure> listFailures(ClusterMetadata metadata, long afterMillis) {

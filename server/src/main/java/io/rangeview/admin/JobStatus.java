@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job, with its progress summed over all nodes.
  *
- * @param kind {@code BUILD}, {@code REBUILD}, {@code REPAIR}, {@code BACKUP}, {@code RESTORE} or {@code ARCHIVE}
+ * @param kind {@code BUILD}, {@code REBUILD}, {@code REPAIR}, {@code BACKUP}, {@code RESTORE}, {@code ARCHIVE} or {@code STANDBY}
  * @param view {@code keyspace.view}, or null for all views
  * @param state {@code QUEUED}, {@code RUNNING}, {@code PAUSED}, {@code CANCELLED}, {@code FAILED} or {@code DONE}
  * @param phase from 0 to {@code phaseCount - 1}
@@ -73,9 +73,9 @@ public record JobStatus(
         return state.equals("DONE") || state.equals("FAILED") || state.equals("CANCELLED");
     }
 
-    /** Returns whether the job runs until it is cancelled. */
+    /** Returns whether the job runs until an operator ends it. */
     public boolean isContinuous() {
-        return kind.equals("ARCHIVE");
+        return kind.equals("ARCHIVE") || kind.equals("STANDBY");
     }
 
     public boolean hasCompletedFullRepair() {

@@ -153,7 +153,7 @@ public final class ClusterClient {
         return Optional.of(problems.isEmpty() ? "not healthy" : problems.getFirst() + remainder);
     }
 
-    private <T> T waitForValue(
+    public <T> T waitForValue(
             String condition,
             Duration timeout,
             Function<ClusterClient, T> readValue,

@@ -22,7 +22,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What {@code backup} and {@code restore} share: each starts a job in the cluster, waits, and reports what it copied. */
-abstract class BackupJobCommand extends BaseCommand {
+public abstract class BackupJobCommand extends BaseCommand {
     private static final Duration MAX_ARCHIVE_LAG = Duration.ofMinutes(1);
 
     @Option(names = "--json", description = "Print the result as JSON.")
@@ -106,7 +106,7 @@ abstract class BackupJobCommand extends BaseCommand {
     abstract JobStatus startJob(AdminClient client);
 
     /** Makes a directory absolute, because the nodes have other working directories. */
-    static String resolveLocation(String location) {
+    public static String resolveLocation(String location) {
         return location.contains("://")
                 ? location
                 : Path.of(location).toAbsolutePath().normalize().toString();

@@ -134,6 +134,8 @@ public final class StatusCommand extends BaseCommand {
     }
 
     private void printBackupStatus(BackupStatus backup) {
+        Optional.ofNullable(backup.standby())
+                .ifPresent(standby -> getOutput().println("The cluster is " + standby.describeState() + "."));
         if (backup.lastBackupEndTimeMillis() == 0) {
             getOutput().println("No backup has completed.");
         } else {

@@ -3,6 +3,7 @@ package io.rangeview.backup.format;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,20 @@ public record RangeCut(
                     "over " + MAX_OUTLIER_COUNT
                             + " earlier logged batches have a later cluster time, because the clocks were set back; choose another time");
         }
+    }
+
+    /** Returns the cut without its later entries. */
+    public RangeCut selectPrefix() {
+        return new RangeCut(
+                directory,
+                lastSegment,
+                prefixIndex,
+                new TreeSet<>(),
+                maxTransactionMicros,
+                schemaVersion,
+                schemaFileName,
+                Map.of(),
+                null);
     }
 
     public boolean containsEntry(long index) {

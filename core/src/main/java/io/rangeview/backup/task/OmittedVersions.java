@@ -4,13 +4,13 @@ import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.table.archive.ArchivedChange;
+import io.rangeview.table.command.StandbyImages;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.PartitionHeader;
 import io.rangeview.table.row.PartitionHeader.RangeTombstone;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ final class OmittedVersions {
     /** What the selected entries change in a header. Its state before the first version is known only once the layers are merged. */
     private static final class HeaderEdits {
         final Set<RangeTombstone> added = new LinkedHashSet<>();
-        final Set<RangeTombstone> removed = new HashSet<>();
+        final Set<RangeTombstone> removed = new LinkedHashSet<>();
 
         @Nullable
         List<RangeTombstone> selectedFirstVersion;
@@ -100,6 +100,20 @@ final class OmittedVersions {
             edits.addVersion(PartitionHeader.decode(row.record()).tombstones(), isSelected);
         }
         return edits != null;
+    }
+
+    /** Returns the changes that rebuild the headers from those of the prefix, for a store that has these. */
+    List<StandbyImages.HeaderEdit> listHeaderEdits() {
+        List<StandbyImages.HeaderEdit> headerEdits = new ArrayList<>();
+        editsByHeaderKey.forEach((key, edits) -> {
+            List<RangeTombstone> firstVersion = edits.selectedFirstVersion;
+            headerEdits.add(new StandbyImages.HeaderEdit(
+                    key,
+                    firstVersion != null,
+                    new PartitionHeader(firstVersion == null ? List.copyOf(edits.removed) : List.of()),
+                    PartitionHeader.decode(edits.applyEdits(null))));
+        });
+        return headerEdits;
     }
 
     /** Takes the merged rows in key order, whose headers are those of the prefix, and returns them with the rebuilt headers. */

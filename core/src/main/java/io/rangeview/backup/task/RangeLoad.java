@@ -41,7 +41,32 @@ final class RangeLoad {
     private long byteCount;
     private long rowCount;
 
-    private record Entry(int range, EncodedWrite write, int rowCount) {}
+    record Entry(int range, EncodedWrite write, int rowCount) {
+        CompletableFuture<Boolean> writeEntry(TaskEnvironment environment, Steps steps) {
+            int entryBytes = write.payload().length;
+            return environment
+                    .paceWrite((long) WRITE_COST_FACTOR * entryBytes, (long) WRITE_COST_FACTOR * rowCount)
+                    .thenCompose(_ -> {
+                        long deadlineNanos = environment.runtime().getNowNanos() + WRITE_TIMEOUT_NANOS;
+                        return steps.repeatStep(() -> attemptWrite(environment, steps, deadlineNanos));
+                    });
+        }
+
+        /** Yields whether the write must be repeated. */
+        private CompletableFuture<Boolean> attemptWrite(TaskEnvironment environment, Steps steps, long deadlineNanos) {
+            long startNanos = environment.runtime().getNowNanos();
+            return steps.awaitResult(environment.database().writeRestoredRows(range, write))
+                    .thenApply(_ -> {
+                        environment.budget().recordReplicatedWrite(startNanos);
+                        return false;
+                    })
+                    .exceptionallyCompose(failure ->
+                            BackupException.fromFailure(failure).getKind() == BackupException.Kind.UNAVAILABLE
+                                            && environment.runtime().getNowNanos() - deadlineNanos < 0
+                                    ? steps.awaitDelay(RETRY_DELAY_NANOS)
+                                    : CompletableFuture.failedFuture(failure));
+        }
+    }
 
     RangeLoad(TaskEnvironment environment, Steps steps, Task.LoadRange task, ImageReader reader) {
         this.environment = environment;
@@ -96,20 +121,20 @@ final class RangeLoad {
     private List<Entry> encodeEntries(List<RowMutation> rows) {
         List<Entry> entries = new ArrayList<>();
         for (int start = 0; start < rows.size(); ) {
-            int end = findEntryEnd(rows, start);
+            int end = findEntryEnd(rows, start, layout);
             byte[] firstKey = rows.get(start).key();
             int stagedTableId = Objects.requireNonNull(task.stagedTableIds().get(RowKeys.getTableId(firstKey)));
             var content = RestoredRows.createWithCoveringDeletes(
                     stagedTableId, rows.subList(start, end), reader.getPendingDeletes());
             var write = new EncodedWrite(WriteKind.RESTORE, task.schemaVersion(), content.toBytes());
-            entries.add(new Entry(getRange(firstKey), write, end - start));
+            entries.add(new Entry(getRange(layout, firstKey), write, end - start));
             start = end;
         }
         return entries;
     }
 
     /** An entry holds rows of one table and range. */
-    private int findEntryEnd(List<RowMutation> rows, int start) {
+    static int findEntryEnd(List<RowMutation> rows, int start, RangeLayout layout) {
         byte[] firstKey = rows.get(start).key();
         long entryBytes = rows.get(start).getByteCount();
         int end = start + 1;
@@ -118,40 +143,19 @@ final class RangeLoad {
             entryBytes += rows.get(end).getByteCount();
             if (entryBytes > MAX_ENTRY_BYTES
                     || RowKeys.getTableId(key) != RowKeys.getTableId(firstKey)
-                    || getRange(key) != getRange(firstKey)) {
+                    || getRange(layout, key) != getRange(layout, firstKey)) {
                 break;
             }
         }
         return end;
     }
 
-    private int getRange(byte[] key) {
+    private static int getRange(RangeLayout layout, byte[] key) {
         return layout.getRange(RowKeys.getToken(key));
     }
 
     private CompletableFuture<Boolean> writeEntry(Entry entry) {
-        int entryBytes = entry.write().payload().length;
-        byteCount += entryBytes;
-        return environment
-                .paceWrite((long) WRITE_COST_FACTOR * entryBytes, (long) WRITE_COST_FACTOR * entry.rowCount())
-                .thenCompose(_ -> {
-                    long deadlineNanos = environment.runtime().getNowNanos() + WRITE_TIMEOUT_NANOS;
-                    return steps.repeatStep(() -> attemptWrite(entry, deadlineNanos));
-                });
-    }
-
-    /** Yields whether the write must be repeated. */
-    private CompletableFuture<Boolean> attemptWrite(Entry entry, long deadlineNanos) {
-        long startNanos = environment.runtime().getNowNanos();
-        return steps.awaitResult(environment.database().writeRestoredRows(entry.range(), entry.write()))
-                .thenApply(_ -> {
-                    environment.budget().recordReplicatedWrite(startNanos);
-                    return false;
-                })
-                .exceptionallyCompose(
-                        failure -> BackupException.fromFailure(failure).getKind() == BackupException.Kind.UNAVAILABLE
-                                        && environment.runtime().getNowNanos() - deadlineNanos < 0
-                                ? steps.awaitDelay(RETRY_DELAY_NANOS)
-                                : CompletableFuture.failedFuture(failure));
+        byteCount += entry.write().payload().length;
+        return entry.writeEntry(environment, steps);
     }
 }

@@ -6,8 +6,10 @@ import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.backup.format.RangeImage;
 import io.rangeview.backup.format.SchemaFingerprint;
+import io.rangeview.cluster.job.StandbyState;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,32 @@ public sealed interface Task {
             Map<Integer, Integer> stagedTableIds,
             long schemaVersion)
             implements Task {}
+
+    /** The archived entries of one range of a standby's primary that follow {@code cursor} and are in {@code cut}. */
+    record ArchiveSpan(String location, StandbyState.Cursor cursor, RangeCut cut) {}
+
+    /** One attempt at a step of a standby, whose images need {@code schemaVersion}. */
+    record StandbyStep(long epoch, long schemaVersion) {}
+
+    /** Replaces the standby's rows in the tables of {@code image} and in {@code range} of {@code rangeCount} with those of {@code image}. It finishes no delete. */
+    record SeedStandby(String location, RangeImage image, int rangeCount, int range, StandbyStep step)
+            implements Task {}
+
+    /**
+     * Reads and checks the files of {@code span}, and returns its end.
+     *
+     * @param seriesStart the range's image in the span's backup, if the span's cursor is from an earlier series
+     */
+    record CheckImages(ArchiveSpan span, StandbyState.@Nullable Cursor seriesStart) implements Task {}
+
+    /** Writes the rows of {@code span} to the standby. */
+    record ApplyImages(ArchiveSpan span, Set<Integer> tableIds, StandbyStep step) implements Task {}
+
+    /** Finishes the pending deletes of {@code cursor} in the standby. */
+    record ApplyDeletes(StandbyState.Cursor cursor, StandbyStep step) implements Task {}
+
+    /** Returns the digests of the tables of {@code range}, after every acknowledged write. */
+    record ReadDigests(int range) implements Task {}
 
     /** Fails unless the node's disk keeps its reserve with {@code rowBytes} more. */
     record CheckDiskSpace(long rowBytes) implements Task {}

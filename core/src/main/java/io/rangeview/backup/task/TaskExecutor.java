@@ -10,15 +10,18 @@ import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.space.DiskPriority;
 import io.rangeview.table.entry.SchemaCache;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.snapshot.RangeScan;
+import io.rangeview.table.state.RangeState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -55,6 +58,32 @@ public final class TaskExecutor {
             case Task.FindCut find ->
                 new CutFinder(environment, steps, find).findCut().thenApply(TaskResult::fromCut);
             case Task.LoadRange load -> loadRange(load, steps);
+            case Task.SeedStandby(
+                    String location,
+                    RangeImage image,
+                    int rangeCount,
+                    int range,
+                    Task.StandbyStep step) ->
+                runReader(
+                        location,
+                        image,
+                        null,
+                        steps,
+                        reader -> new StandbyLoader(environment, steps, step)
+                                .replaceRows(
+                                        reader,
+                                        new RangeLayout(rangeCount),
+                                        range,
+                                        new TreeSet<>(image.tableDigests().keySet())));
+            case Task.CheckImages check ->
+                new StandbyReplay(environment, steps, check.span()).checkImages(check.seriesStart());
+            case Task.ApplyImages apply ->
+                new StandbyReplay(environment, steps, apply.span())
+                        .applyImages(apply.tableIds(), new StandbyLoader(environment, steps, apply.step()));
+            case Task.ApplyDeletes apply ->
+                new StandbyLoader(environment, steps, apply.step())
+                        .loadDeletes(apply.cursor().pendingDeletes());
+            case Task.ReadDigests(int range) -> openScan(range, 0).thenApply(TaskExecutor::readDigests);
             case Task.CheckDiskSpace(long rowBytes) -> dropResult(checkDiskSpace(rowBytes));
             case Task.MonitorDiskSpace _ -> dropResult(monitorDiskSpace(steps));
             case Task.CancelLoads(long jobId) -> {
@@ -126,6 +155,17 @@ public final class TaskExecutor {
                     return reader.hasMoreRows();
                 }))
                 .thenApply(_ -> new TaskResult(null, List.of(), 0, 0, bytesByRange));
+    }
+
+    private static TaskResult readDigests(RangeScan scan) {
+        try (scan) {
+            RangeState state = scan.getState();
+            Map<Integer, Long> digests = new TreeMap<>();
+            state.getSchema()
+                    .listSchemaTableIds()
+                    .forEach(tableId -> digests.put(tableId, state.getTableDigest(tableId)));
+            return new TaskResult(null, List.of(), 0, 0, digests);
+        }
     }
 
     private static long countValueBytes(RowMutation row) {

@@ -16,7 +16,9 @@ public enum JobKind {
      */
     RESTORE(4),
     /** Copies the changes of all tables to the location of their backups, until it is cancelled. */
-    ARCHIVE(1);
+    ARCHIVE(1),
+    /** Applies the archive of another cluster, until this one is promoted. Its {@link StandbyState} has its own phases. */
+    STANDBY(1);
 
     private final int phaseCount;
 
@@ -26,7 +28,7 @@ public enum JobKind {
 
     /** Returns whether the metadata leader alone runs and reports the job, so that it waits for no other member. */
     public boolean hasDriver() {
-        return this == BACKUP || this == RESTORE || this == ARCHIVE;
+        return this == BACKUP || this == RESTORE || this == ARCHIVE || this == STANDBY;
     }
 
     int getPhaseCount() {

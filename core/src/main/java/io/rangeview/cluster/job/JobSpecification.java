@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param selectedRanges the base ranges in ascending order, or empty for the whole interval. Format 1 lacks it
  * @param backup null unless {@code kind} is {@code BACKUP} or {@code RESTORE}
  * @param droppedViewName the qualified name that the view had when it was dropped or truncated; null before
+ * @param standby null unless {@code kind} is {@code STANDBY}. Unlike progress, it changes only by compare-and-set, and outlasts the job
  */
 public record JobSpecification(
         JobKind kind,
@@ -27,7 +28,8 @@ public record JobSpecification(
         boolean isDryRun,
         List<Integer> selectedRanges,
         @Nullable BackupOptions backup,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String droppedViewName) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String droppedViewName,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StandbyState standby) {
     public static final int ALL_VIEWS = 0;
 
     public JobSpecification {
@@ -35,23 +37,29 @@ public record JobSpecification(
     }
 
     public JobSpecification(JobKind kind, int viewId, int firstRange, int lastRange, boolean isDryRun) {
-        this(kind, viewId, firstRange, lastRange, isDryRun, List.of(), null, null);
+        this(kind, viewId, firstRange, lastRange, isDryRun, List.of(), null, null, null);
     }
 
     public static JobSpecification createBackupJob(
             JobKind kind, int rangeCount, BackupOptions options, boolean isDryRun) {
-        return new JobSpecification(kind, ALL_VIEWS, 0, rangeCount - 1, isDryRun, List.of(), options, null);
+        return new JobSpecification(kind, ALL_VIEWS, 0, rangeCount - 1, isDryRun, List.of(), options, null, null);
     }
 
     /** Returns a rebuild of the segments of all views that come from {@code baseRanges}, which is not empty. */
     public static JobSpecification createRebuild(BitSet baseRanges) {
         List<Integer> ranges = baseRanges.stream().boxed().toList();
         return new JobSpecification(
-                JobKind.REBUILD, ALL_VIEWS, ranges.getFirst(), ranges.getLast(), false, ranges, null, null);
+                JobKind.REBUILD, ALL_VIEWS, ranges.getFirst(), ranges.getLast(), false, ranges, null, null, null);
     }
 
     public JobSpecification withDroppedViewName(String name) {
-        return new JobSpecification(kind, viewId, firstRange, lastRange, isDryRun, selectedRanges, backup, name);
+        return new JobSpecification(
+                kind, viewId, firstRange, lastRange, isDryRun, selectedRanges, backup, name, standby);
+    }
+
+    public JobSpecification withStandby(StandbyState state) {
+        return new JobSpecification(
+                kind, viewId, firstRange, lastRange, isDryRun, selectedRanges, backup, droppedViewName, state);
     }
 
     /** Returns whether the job checks and fixes all data of a cluster with {@code rangeCount} ranges. */

@@ -84,7 +84,10 @@ record JobScheduler(MetadataDraft draft) {
                 .toList();
         finishedPhases.forEach(this::endPhase);
         finishedPhases.forEach(this::cancelCoveredRebuilds);
-        draft.schema = StagedTables.dropAbandonedTables(draft.schema, this::isUnfinished);
+        // The staged tables of a standby belong to its primary's jobs.
+        if (!draft.schema.isStandby()) {
+            draft.schema = StagedTables.dropAbandonedTables(draft.schema, this::isUnfinished);
+        }
         draft.schema = draft.schema.withArchived(draft.jobs.stream().anyMatch(Job::isUnfinishedArchive));
         for (Job job : draft.jobs) {
             if (job.state() == JobState.QUEUED && canStart(job)) {

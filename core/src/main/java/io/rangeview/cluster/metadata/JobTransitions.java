@@ -304,6 +304,9 @@ record JobTransitions(MetadataDraft draft, JobScheduler scheduler) {
         if (specification.kind() == JobKind.BUILD) {
             return "a build starts only with a new view";
         }
+        if (specification.kind() == JobKind.STANDBY) {
+            return "a standby starts only with 'rangeview standby start'";
+        }
         if (specification.isDryRun()
                 && specification.kind() != JobKind.REPAIR
                 && specification.kind() != JobKind.RESTORE) {

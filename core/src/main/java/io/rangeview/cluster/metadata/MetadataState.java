@@ -160,6 +160,11 @@ record MetadataState(
         RangeTransitions ranges = new RangeTransitions(draft);
         JobTransitions jobs = new JobTransitions(draft);
         RoleTransitions roles = new RoleTransitions(draft);
+        StandbyTransitions standby = new StandbyTransitions(draft);
+        String modeRefusal = standby.findRefusal(command);
+        if (modeRefusal != null) {
+            return CommandResult.createRefusal(modeRefusal);
+        }
         return switch (command) {
             case RunStatement statement -> runStatement(draft, statement);
             case RunAsRole request ->
@@ -184,6 +189,9 @@ record MetadataState(
             case ConfirmDirectoryMark mark -> new FeatureTransitions(draft).recordMark(mark);
             case UpdateSchema update -> jobs.updateSchema(update);
             case PublishRestore publish -> new RestoreTransitions(draft).publishRestore(publish);
+            case MetadataCommand.SetFence fence -> standby.setFence(fence);
+            case MetadataCommand.StartStandby start -> standby.startStandby(start);
+            case MetadataCommand.UpdateStandby update -> standby.updateStandby(update);
             case StartJob start -> jobs.startOperatorJob(start.specification());
             case RecordFailedJob job -> jobs.recordFailedJob(job.specification(), job.failure());
             case SetJobState change -> jobs.setJobState(change.jobId(), change.state());

@@ -268,6 +268,12 @@ public final class BatchApplier {
                 outcome = new RowRestorer(state, buffer, recorder).restoreRows(restore);
                 writeApplier.markMerged();
             }
+            case Command.ApplyImages images -> {
+                if (!writeApplier.isRetry(images.id())) {
+                    outcome = new StandbyApplier(state, buffer, recorder).applyImages(images);
+                    writeApplier.markMerged();
+                }
+            }
             case Command.SetSchema setSchema -> applySchema(setSchema.schema());
             case Command.ContinueSweep _ -> createCleaner().continueSweep();
             case Command.RestartSweep restart -> state.restartAggregateSweep(restart.viewId());
@@ -330,7 +336,12 @@ public final class BatchApplier {
         recordTruncations(oldSchema);
         recorder.archiveChange(new ArchivedChange.SchemaVersion(
                 state.sumTableDigests() - oldDigestSum, schema.version(), newSchema.getEncodedSchema()));
-        state.addColumnDrops(oldSchema);
+        if (!schema.isStandby()) {
+            state.addColumnDrops(oldSchema);
+            if (oldSchema.getSchema().isStandby()) {
+                StandbyApplier.startSweeps(state);
+            }
+        }
         AggregateSweep.startSweeps(state, oldSchema);
         if (state.getEntryIndex() != postponedSweepIndex) {
             createCleaner().continueSweep();

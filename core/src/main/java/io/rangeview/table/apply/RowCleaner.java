@@ -44,6 +44,9 @@ final class RowCleaner {
     }
 
     void purgeTombstones(List<byte[]> keys) {
+        if (isStandby()) {
+            return;
+        }
         // A scrub reads an old snapshot, so its last key is gone if an earlier sweep has passed it.
         boolean hasMoreKeys = keys.size() >= Command.MAX_PURGED_KEYS && buffer.getRecord(keys.getLast()) != null;
         for (byte[] key : keys) {
@@ -69,6 +72,9 @@ final class RowCleaner {
 
     /** Expires the rows that are due, and returns when the first entry that it left in the index is due. */
     long expireRows() {
+        if (isStandby()) {
+            return state.getPendingWork().getNextExpirySeconds();
+        }
         long nextExpirySeconds = PendingWork.NO_EXPIRY;
         for (int tableId : state.getSchema().listSchemaTableIds()) {
             if (state.getTableDigest(InternalTables.getExpiryIndexId(tableId)) != 0) {
@@ -120,6 +126,11 @@ final class RowCleaner {
         }
         List<byte[]> nextKeys = buffer.listKeys(keys.intersect(laterKeys), 1);
         return nextKeys.isEmpty() ? PendingWork.NO_EXPIRY : ExpiryIndex.getExpirySeconds(nextKeys.getFirst());
+    }
+
+    /** A standby gets its primary's cleanup as images, whose large cells must still be stored. */
+    private boolean isStandby() {
+        return state.getSchema().getSchema().isStandby();
     }
 
     private boolean isStepFull() {

@@ -78,6 +78,9 @@ public sealed interface Command {
     /** Stores rows of a backup. It is encoded as a {@link Write} of kind {@link WriteKind#RESTORE}. */
     record Restore(long leaderTimeMicros, WriteId id, RestoredRows rows) implements Command {}
 
+    /** It is encoded as a {@link Write} of kind {@link WriteKind#STANDBY_IMAGES}. */
+    record ApplyImages(long leaderTimeMicros, WriteId id, StandbyImages images) implements Command {}
+
     /** States that every part of the batch that was logged at {@code batchIndex} is applied. */
     record FinishBatch(long leaderTimeMicros, long batchIndex) implements Command {}
 
@@ -236,6 +239,7 @@ public sealed interface Command {
         WriteKind kind = WriteKind.readFrom(reader);
         return switch (kind) {
             case RESTORE -> new Restore(leaderTimeMicros, id, RestoredRows.readFrom(reader));
+            case STANDBY_IMAGES -> new ApplyImages(leaderTimeMicros, id, StandbyImages.readFrom(reader));
             case PREPARE, TRANSACTION_STEP ->
                 new Transaction(
                         leaderTimeMicros,

@@ -11,6 +11,7 @@ import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.drift.ChainReport;
 import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.internal.IntentLog;
+import io.rangeview.table.internal.StandbyEpoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -197,8 +198,9 @@ final class MissedUpdates {
         boolean changesNoRow = true;
         for (int index = 0; changesNoRow && index < changes.rowChanges().size(); index++) {
             byte[] key = changes.rowChanges().get(index).rowKey();
-            changesNoRow =
-                    ChangeBacklog.isBacklogKey(key) || (changes.intentChanges() != null && IntentLog.isIntentKey(key));
+            changesNoRow = ChangeBacklog.isBacklogKey(key)
+                    || StandbyEpoch.isEpochKey(key)
+                    || (changes.intentChanges() != null && IntentLog.isIntentKey(key));
         }
         return changesNoRow
                 && !changes.omitsEdit()

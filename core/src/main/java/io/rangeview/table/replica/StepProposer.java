@@ -88,8 +88,9 @@ final class StepProposer {
     }
 
     private boolean isExpiryDue() {
-        return replica.getPendingWork().nextExpirySeconds()
-                <= TimeUnit.MICROSECONDS.toSeconds(replica.getIntents()
-                        .limitExpiryMicros(replica.getProposer().getLeaderTimeMicros()));
+        return !replica.getSchema().getSchema().isStandby()
+                && replica.getPendingWork().nextExpirySeconds()
+                        <= TimeUnit.MICROSECONDS.toSeconds(replica.getIntents()
+                                .limitExpiryMicros(replica.getProposer().getLeaderTimeMicros()));
     }
 }

@@ -10,6 +10,7 @@ import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.internal.ExpiryIndex;
 import io.rangeview.table.internal.IntentLog;
 import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.internal.StandbyEpoch;
 import io.rangeview.table.migration.batchrecord.BatchLog;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.DriftException;
@@ -72,6 +73,7 @@ public record DigestRebuilder(Store store, RangeState state) {
         boolean isKnownBatch = tableId == InternalTables.BATCH_LOG_ID
                 && !IntentLog.isIntentKey(key)
                 && !ChangeBacklog.isBacklogKey(key)
+                && !StandbyEpoch.isEpochKey(key)
                 && work.findBatch(BatchLog.Key.fromRowKey(key).index()) != null;
         if (InternalTables.isInternal(tableId) && !isKnownBatch) {
             work.addInternalChange(key);

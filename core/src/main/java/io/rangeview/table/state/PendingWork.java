@@ -12,6 +12,7 @@ import io.rangeview.table.internal.ChangeBacklog;
 import io.rangeview.table.internal.ExpiryIndex;
 import io.rangeview.table.internal.IntentLog;
 import io.rangeview.table.internal.InternalTables;
+import io.rangeview.table.internal.StandbyEpoch;
 import io.rangeview.table.migration.batchrecord.BatchLog;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -188,7 +189,7 @@ public final class PendingWork implements Encodable {
     /** Follows a change to a record of an internal table. A batch's record changes twice: it is added and removed. */
     void addInternalChange(byte[] key) {
         if (RowKeys.getTableId(key) == InternalTables.BATCH_LOG_ID) {
-            if (!IntentLog.isIntentKey(key) && !ChangeBacklog.isBacklogKey(key)) {
+            if (!IntentLog.isIntentKey(key) && !ChangeBacklog.isBacklogKey(key) && !StandbyEpoch.isEpochKey(key)) {
                 toggleBatch(BatchLog.Key.fromRowKey(key));
             }
         } else if (InternalTables.isExpiryIndex(RowKeys.getTableId(key))

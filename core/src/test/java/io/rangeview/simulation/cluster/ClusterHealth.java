@@ -4,6 +4,7 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
 import io.rangeview.cluster.RangePlacement;
 import io.rangeview.cluster.job.Job;
+import io.rangeview.cluster.job.JobKind;
 import io.rangeview.node.NodeStatus;
 import io.rangeview.replication.QuorumStatus;
 import io.rangeview.table.changelog.RangeKeyspace;
@@ -54,6 +55,7 @@ public final class ClusterHealth {
         for (Job job : cluster.getLatestMetadata().jobs()) {
             boolean isUnfinished = !job.state().isTerminal()
                     && !job.isUnfinishedArchive()
+                    && job.getKind() != JobKind.STANDBY
                     && (!job.isAutomatic() || job.isAutomaticRebuild());
             if (problem == null && isUnfinished) {
                 problem = "a job is " + job.state() + ": " + job;

@@ -29,6 +29,11 @@ public final class MemoryBackupStorage implements BackupStorage {
         this.simulator = simulator;
     }
 
+    /** Makes this the location of {@code other}, as another cluster reaches it. */
+    public void shareFilesOf(MemoryBackupStorage other) {
+        files = other.files;
+    }
+
     public void setLatency(Duration latency) {
         latencyNanos = latency.toNanos();
     }

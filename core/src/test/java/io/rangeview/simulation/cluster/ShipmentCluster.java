@@ -100,6 +100,28 @@ public final class ShipmentCluster {
             RaftLogOptions logOptions,
             SiteLayout sites,
             int featureVersion) {
+        this(seed, identity, options, logOptions, sites, featureVersion, true);
+    }
+
+    public static ShipmentCluster createWithoutTable(long seed, ClusterIdentity identity) {
+        return new ShipmentCluster(
+                seed,
+                identity,
+                NodeOptions.DEFAULT,
+                LARGE_LOG_OPTIONS,
+                SiteLayout.ONE_SITE,
+                FeatureVersions.SUPPORTED.latest(),
+                false);
+    }
+
+    private ShipmentCluster(
+            long seed,
+            ClusterIdentity identity,
+            NodeOptions options,
+            RaftLogOptions logOptions,
+            SiteLayout sites,
+            int featureVersion,
+            boolean createsTable) {
         this.rangeCount = identity.rangeCount();
         this.simulator = new Simulator(seed);
         this.cluster = SimulatedCluster.createWithoutHistory(
@@ -109,6 +131,9 @@ public final class ShipmentCluster {
         cluster.setLatestFeatureVersion(featureVersion);
         getMachines().forEach(Machine::start);
         waitUntilHealthy();
+        if (!createsTable) {
+            return;
+        }
         List<Keyspace> keyspaces = List.of(new Keyspace(Shipments.KEYSPACE, Map.of(), true));
         waitFor(call(
                 getMachine(0),

@@ -40,6 +40,11 @@ public final class SelectPlan implements Plan {
 
     @Override
     public CompletableFuture<QueryResult> executeStatement(Execution execution) {
+        if (execution.options().isSerial()
+                && execution.database().getMetadata().schema().isStandby()) {
+            throw QueryException.createInvalid(
+                    "A standby lacks its primary's latest writes, and serves no read at SERIAL, LOCAL_SERIAL or ALL");
+        }
         FormerView former = findPagedView(execution.options());
         return former == null
                 ? reader.executeStatement(execution)

@@ -6,6 +6,7 @@ import io.rangeview.admin.BackupStatus;
 import io.rangeview.admin.CqlStatistics;
 import io.rangeview.admin.DiskStatistics;
 import io.rangeview.admin.JobStatus;
+import io.rangeview.admin.StandbyStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.flow.MaintenanceLimit;
 import io.rangeview.memory.MemoryAccounts;
@@ -290,6 +291,11 @@ public record NodeMetrics(
                 "archive_last_gap_timestamp_seconds",
                 "Unix time at which the latest gap of the continuous backup ended, or 0.",
                 archive == null ? 0 : archive.gapEndTimeMillis() / MILLIS_PER_SECOND);
+        StandbyStatus standby = backup.standby();
+        metrics.addGauge(
+                "standby_lag_seconds",
+                "Age of the time through which a standby has applied every write, or 0 for another cluster.",
+                standby == null ? 0 : Objects.requireNonNullElse(standby.lagSeconds(), 0.0));
     }
 
     /** The series exist before the first repair too, so that an alert on its age fires if none ever completes. */

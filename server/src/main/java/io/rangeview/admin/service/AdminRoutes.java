@@ -14,6 +14,7 @@ import io.rangeview.admin.MessageResponse;
 import io.rangeview.admin.PreferredSiteRequest;
 import io.rangeview.admin.RangeOverrideRequest;
 import io.rangeview.admin.ReplicationRequest;
+import io.rangeview.admin.StandbyRequest;
 import io.rangeview.admin.UndropRequest;
 import io.rangeview.admin.service.Route.Request;
 import io.rangeview.cluster.job.JobKind;
@@ -38,6 +39,7 @@ final class AdminRoutes {
     private final BackupOperations backups;
     private final UpgradeOperations upgrade;
     private final UndropOperations undrops;
+    private final StandbyOperations standby;
 
     AdminRoutes(AdministeredNode node) {
         MetadataAccess metadataAccess = new MetadataAccess(node.getMetadataService());
@@ -45,6 +47,7 @@ final class AdminRoutes {
         this.jobs = new JobOperations(metadataAccess);
         this.backups = new BackupOperations(metadataAccess, jobs, node.getBackupStorage());
         this.undrops = new UndropOperations(node, metadataAccess);
+        this.standby = new StandbyOperations(node, metadataAccess);
         this.cluster = new ClusterOperations(node, metadataAccess);
         this.upgrade = new UpgradeOperations(node, metadataAccess);
     }
@@ -65,6 +68,18 @@ final class AdminRoutes {
                 createPost(
                         "/v1/undrop/release",
                         request -> undrops.releaseTables(request.decodeBody(UndropRequest.class))),
+                createGet("/v1/standby", _ -> standby.getStatus()),
+                createPost(
+                        "/v1/standby/start",
+                        request -> standby.startStandby(request.decodeBody(StandbyRequest.Start.class))),
+                createPost(
+                        "/v1/standby/promote",
+                        request -> standby.promoteStandby(request.decodeBody(StandbyRequest.Promote.class))),
+                createPost("/v1/fence", _ -> standby.startFence()),
+                createPost(
+                        "/v1/fence/advance",
+                        request -> standby.advanceFence(request.decodeBody(StandbyRequest.Fence.class))),
+                createPost("/v1/fence/lift", _ -> standby.liftFence()),
                 createJobStateRoute("/v1/jobs/{number}/pause", JobState.PAUSED),
                 createJobStateRoute("/v1/jobs/{number}/resume", JobState.RUNNING),
                 createJobStateRoute("/v1/jobs/{number}/cancel", JobState.CANCELLED),

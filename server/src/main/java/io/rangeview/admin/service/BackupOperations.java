@@ -236,7 +236,7 @@ final class BackupOperations {
         }
     }
 
-    private static String parseLocation(@Nullable String text) {
+    static String parseLocation(@Nullable String text) {
         String location = text == null ? "" : text.replaceFirst("/$", "");
         if (!LOCATION.matcher(location).matches()) {
             throw new AdminException(

@@ -3,6 +3,7 @@ package io.rangeview.admin.service;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rangeview.admin.BackupStatus;
+import io.rangeview.admin.StandbyStatus;
 import io.rangeview.admin.UpgradeStatus;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.Member;
@@ -79,6 +80,9 @@ public final class ClusterHints {
         BackupStatus backup = BackupStatus.fromMetadata(metadata, now.toEpochMilli());
         findFailedBackupHint(backup.failures()).ifPresent(hints::add);
         Optional.ofNullable(backup.archive()).ifPresent(archive -> hints.addAll(listArchiveHints(archive, now)));
+        Optional.ofNullable(backup.standby())
+                .filter(StandbyStatus::isBehind)
+                .ifPresent(standby -> hints.add("the cluster is " + standby.describeState()));
         List<String> versions = statuses.values().stream()
                 .map(status -> status.process().version())
                 .distinct()

@@ -21,7 +21,7 @@ export function renderOverview(dashboard) {
       container,
       createLayoutCard(dashboard.replication),
       createDiskCard(liveNodes),
-      createBackupCard(dashboard.backup),
+      dashboard.backup.standby ? createStandbyCard(dashboard.backup.standby) : createBackupCard(dashboard.backup),
       createReleaseCard(dashboard.upgrade, liveNodes),
     );
   }
@@ -87,6 +87,17 @@ function createBackupCard({
       archive === null ? 'No continuous backup' : `Archive lag: ${formatDuration(archive.lag_millis)}`,
     ],
   );
+}
+
+function createStandbyCard({state, lag_seconds: lagSeconds, max_lag_seconds: maxLagSeconds, problem}) {
+  if (state === 'FENCED') {
+    return createCard('Writes', 'stale', 'Fenced', ['Refused until a lift']);
+  }
+  const colourClass = problem !== null || lagSeconds >= maxLagSeconds ? 'stale' : 'fresh';
+  return createCard('Standby lag', colourClass, formatDuration(lagSeconds * 1000), [
+    state === 'SEEDING' && 'Loading the backup',
+    problem,
+  ]);
 }
 
 function createReleaseCard(upgrade, nodes) {

@@ -1,0 +1,220 @@
+package io.rangeview.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import io.rangeview.admin.AdminClient;
+import io.rangeview.cli.fixture.CommandResult;
+import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.testing.S3Server;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StandbyIT {
+    private static final int ROW_COUNT = 60;
+    private static final String SCHEMA = """
+            CREATE KEYSPACE freight WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3};
+            USE freight;
+            CREATE TYPE address (city text);
+            CREATE TABLE stops (id int, stop int, driver int, weight int, note text, address frozen<address>, manifest text,
+                PRIMARY KEY (id, stop)) WITH cdc = true;
+            CREATE MATERIALIZED VIEW by_driver AS SELECT driver, id, stop, weight, address, manifest FROM stops
+                WHERE driver IS NOT NULL AND id IS NOT NULL AND stop IS NOT NULL PRIMARY KEY (driver, id, stop);
+            CREATE MATERIALIZED VIEW totals AS SELECT driver, count(*) AS stop_count, sum(weight) AS grams FROM stops
+                WHERE driver IS NOT NULL GROUP BY driver PRIMARY KEY (driver);
+            CREATE TABLE visits (id int PRIMARY KEY, total counter);
+            CREATE TABLE drafts (id int PRIMARY KEY, body text);
+            CREATE TABLE tickets (id int PRIMARY KEY, body text);
+            CREATE ROLE former WITH PASSWORD = 'former-password' AND LOGIN = true;
+            UPDATE visits SET total = total + 2 WHERE id = 1;
+            INSERT INTO drafts (id, body) VALUES (1, 'truncated');
+            INSERT INTO tickets (id, body) VALUES (1, 'dropped')""";
+    private static final String CHANGES = """
+            ALTER TABLE stops DROP note;
+            ALTER TABLE stops ADD priority int;
+            ALTER TYPE address ADD zip int;
+            CREATE INDEX ON stops (weight);
+            UPDATE stops SET driver = 9, priority = 1, address = {city: 'Oslo', zip: 150} WHERE id = 1 AND stop = 1;
+            UPDATE stops USING TTL 1 SET weight = 500 WHERE id = 2 AND stop = 1;
+            DELETE FROM stops WHERE id = 3;
+            UPDATE visits SET total = total + 3 WHERE id = 1;
+            TRUNCATE drafts;
+            INSERT INTO drafts (id, body) VALUES (2, 'expiring') USING TTL 5000;
+            DROP TABLE tickets;
+            DROP ROLE former;
+            CREATE ROLE dispatcher WITH PASSWORD = 'dispatcher-password' AND LOGIN = true;
+            GRANT SELECT ON KEYSPACE freight TO dispatcher""";
+    private static final List<String> QUERIES = List.of(
+            "SELECT JSON * FROM freight.stops",
+            "SELECT id, WRITETIME(manifest) FROM freight.stops",
+            "SELECT JSON * FROM freight.by_driver",
+            "SELECT * FROM freight.totals",
+            "SELECT id FROM freight.stops WHERE weight = 4",
+            "SELECT * FROM freight.visits",
+            "SELECT * FROM freight.drafts",
+            "SELECT * FROM freight.tickets",
+            "LIST ROLES",
+            "DESCRIBE KEYSPACE freight");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void switchesOverToTwiceTheRangesThroughDirectory() throws Exception {
+        String location = directory.toString();
+        try (var primary = ProcessCluster.startCluster("primary", 3, 4);
+                var standby = ProcessCluster.startCluster("standby", 3, 8);
+                CqlSession primarySession = primary.openSession()) {
+            startStandby(primary, primarySession, standby, location);
+            primary.runCommand("standby", "start", "--from", location).assertFailure(1, "needs a new cluster");
+            standby.runCommand("standby", "promote").assertFailure(1, "is not fenced, and the standby has reached 20");
+            changePrimary(primary, primarySession, standby);
+            standby.killNodes(standby.getNode(2));
+            standby.startNode(standby.getNode(2));
+
+            try (CqlSession session = standby.openSession()) {
+                assertChangesAreRefused(session, "is a standby");
+                assertThatThrownBy(() -> session.execute(SimpleStatement.newInstance("SELECT * FROM freight.visits")
+                                .setConsistencyLevel(ConsistencyLevel.SERIAL)))
+                        .hasMessageContaining("serves no read at SERIAL");
+                assertThat(standby.waitUntilHealthy().backup().standby().lagSeconds())
+                        .isPositive();
+                standby.runCommand("repair").assertSuccess();
+                standby.runCommand("rebuild", "--view", "freight.by_driver").assertSuccess();
+
+                primary.runCommand("fence").assertSuccess();
+                assertChangesAreRefused(primarySession, "is fenced");
+                primary.runCommand("fence", "--lift").assertSuccess();
+                primarySession.execute("UPDATE freight.visits SET total = total + 1 WHERE id = 1");
+                primary.runCommand("fence").assertSuccess();
+                standby.runCommand("standby", "promote").assertSuccess();
+
+                standby.waitUntilHealthy();
+                assertThat(readResults(session)).isEqualTo(readResults(primarySession));
+                assertThat(session.execute("SELECT TTL(body) FROM freight.drafts")
+                                .one()
+                                .getInt(0))
+                        .isBetween(1, 5000);
+                session.execute("UPDATE freight.visits SET total = total + 1 WHERE id = 1");
+                assertThat(session.execute("SELECT total FROM freight.visits")
+                                .one()
+                                .getLong(0))
+                        .isEqualTo(7);
+                session.execute("UPDATE freight.stops SET driver = 1 WHERE id = 1 AND stop = 1");
+            }
+            primary.runCommand("fence", "--lift").assertFailure(1, "a standby has replaced this cluster");
+            standby.runCommand("repair").assertSuccess();
+            standby.assertNoDrift();
+        }
+    }
+
+    @Test
+    void failsOverThroughS3() throws Exception {
+        try (var server = new S3Server(
+                        Files.createDirectories(directory.resolve("bucket")).getParent());
+                var primary = ProcessCluster.startCluster("primary", 1, 4, server.getEnvironment());
+                var standby = ProcessCluster.startCluster("standby", 3, 2, server.getEnvironment())) {
+            List<List<String>> expectedResults;
+            try (CqlSession session = primary.openSession()) {
+                startStandby(primary, session, standby, "s3://bucket/primary");
+                changePrimary(primary, session, standby);
+                expectedResults = readResults(session);
+            }
+            primary.killNodes(primary.getNode(1));
+
+            CommandResult result = standby.runCommand("standby", "promote", "--accept-data-loss")
+                    .assertSuccess();
+
+            assertThat(result.output()).contains("promoted with the state of " + readAppliedTime(standby));
+            standby.waitUntilHealthy();
+            try (CqlSession session = standby.openSession()) {
+                assertThat(readResults(session)).isEqualTo(expectedResults);
+            }
+            primary.startNode(primary.getNode(1));
+            primary.runCommand("backup", "--to", "s3://bucket/primary").assertFailure(1, "belongs to another cluster");
+        }
+    }
+
+    private static void startStandby(
+            ProcessCluster primary, CqlSession session, ProcessCluster standby, String location) throws Exception {
+        executeScript(session, SCHEMA);
+        for (int id = 0; id < ROW_COUNT; id++) {
+            session.execute(
+                    "INSERT INTO stops (id, stop, driver, weight, note, manifest) VALUES (%d, 1, %d, %d, 'n', '%s')"
+                            .formatted(id, id % 7, id % 5, "m".repeat(2000 + id)));
+        }
+        standby.runCommand("standby", "start", "--from", location).assertFailure(1, "holds no complete backup");
+        primary.runCommand("backup", "--to", location, "--continuous").assertSuccess();
+        standby.runCommand("standby", "start", "--from", location).assertSuccess();
+        try (CqlSession standbySession = standby.openSession()) {
+            assertThat(standbySession
+                            .execute("SELECT id FROM freight.by_driver")
+                            .all())
+                    .hasSize(ROW_COUNT);
+        }
+    }
+
+    /** The standby applies the drop before the undrop. */
+    private static void changePrimary(ProcessCluster primary, CqlSession session, ProcessCluster standby)
+            throws Exception {
+        executeScript(session, CHANGES);
+        waitUntilApplied(standby);
+        primary.runCommand("undrop", "--table", "freight.tickets").assertSuccess();
+        waitUntilApplied(standby);
+    }
+
+    private static void waitUntilApplied(ProcessCluster standby) throws Exception {
+        Instant now = Instant.now();
+        AdminClient client = standby.createClient().connectToLiveNode();
+        standby.waitUntil(
+                "the standby has applied " + now,
+                () -> Instant.parse(client.getStandbyStatus().appliedTime()).isAfter(now));
+    }
+
+    private static String readAppliedTime(ProcessCluster standby) throws Exception {
+        return standby.runCommand("standby", "status", "--json")
+                .assertSuccess()
+                .parseJson()
+                .get("applied_time")
+                .asText();
+    }
+
+    private static void assertChangesAreRefused(CqlSession session, String cause) {
+        for (String statement : List.of(
+                "INSERT INTO freight.drafts (id) VALUES (3)",
+                "INSERT INTO freight.drafts (id) VALUES (3) IF NOT EXISTS",
+                "BEGIN BATCH DELETE FROM freight.drafts WHERE id = 2; DELETE FROM freight.stops WHERE id = 1; APPLY BATCH",
+                "UPDATE freight.visits SET total = total + 1 WHERE id = 1",
+                "TRUNCATE freight.drafts",
+                "CREATE TABLE freight.other (id int PRIMARY KEY)",
+                "DROP ROLE dispatcher")) {
+            assertThatThrownBy(() -> session.execute(statement), statement).hasMessageContaining(cause);
+        }
+    }
+
+    private static void executeScript(CqlSession session, String script) {
+        Pattern.compile(";\n").splitAsStream(script).forEach(session::execute);
+    }
+
+    private static List<List<String>> readResults(CqlSession session) {
+        return QUERIES.stream()
+                .map(
+                        query -> session
+                                .execute(SimpleStatement.newInstance(query).setConsistencyLevel(ConsistencyLevel.ALL))
+                                .all()
+                                .stream()
+                                .map(Row::getFormattedContents)
+                                .sorted()
+                                .toList())
+                .toList();
+    }
+}

@@ -1,0 +1,357 @@
+package io.rangeview.simulation.backup;
+
+import static io.rangeview.simulation.backup.ArchiveFixtures.LOCATION;
+import static io.rangeview.simulation.backup.BackupFixtures.describeRows;
+import static io.rangeview.simulation.backup.BackupFixtures.getFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangeview.backup.format.ArchiveSegment;
+import io.rangeview.backup.format.ArchiveSeries;
+import io.rangeview.backup.format.BackupFile;
+import io.rangeview.backup.format.Manifest;
+import io.rangeview.backup.standby.StandbyControl;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
+import io.rangeview.coordinator.ClusterDatabase;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.PartitionWrite;
+import io.rangeview.request.RowOperation;
+import io.rangeview.request.WriteKind;
+import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Values;
+import io.rangeview.simulation.cluster.Machine;
+import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.archive.ArchivedChange;
+import io.rangeview.table.command.StandbyImages;
+import io.rangeview.table.row.RowMutation;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StandbyTest {
+    private static final int PARTITION_COUNT = 40;
+    private static final int LARGE_PARTITION_ID = 1000;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void switchesOverWithoutLossBesideBatchesAndCrashes(long seed) {
+        var pair = new StandbyPair(seed, 8);
+        List<CompletableFuture<?>> writes = startWorkload(pair, seed);
+        pair.startStandby();
+        crashStandbyNodes(pair, new Random(seed));
+
+        pair.fencePrimary();
+        pair.promoteStandby(false);
+
+        pair.setTickAction(() -> {});
+        assertThat(writes).anyMatch(write -> write.state() == Future.State.SUCCESS);
+        assertThatThrownBy(writes.get(writes.size() - 2)::join).hasMessageContaining("is fenced");
+        assertThat(describeRows(pair.standby, "shipments"))
+                .isNotEmpty()
+                .isEqualTo(describeRows(pair.primary, "shipments"));
+        pair.standby.assertViewEqualsBase();
+        pair.standby.writeRows(pair.standby.getMachine(1), PARTITION_COUNT, 99, 10);
+        pair.standby.waitUntilHealthy();
+        pair.standby.assertViewEqualsBase();
+        assertThatThrownBy(() -> pair.runRequest(pair.primary, StandbyControl::liftFence))
+                .hasMessageContaining("a standby has replaced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void failsOverToStateThatRestoreOfItsTimeHas(long seed) {
+        var pair = new StandbyPair(seed, 2);
+        startWorkload(pair, seed);
+        pair.startStandby();
+        crashStandbyNodes(pair, new Random(seed));
+        assertThatThrownBy(() -> pair.promoteStandby(false))
+                .hasMessageContaining("is not fenced, and the standby has reached");
+
+        long timeMicros = pair.promoteStandby(true);
+
+        pair.setTickAction(() -> {});
+        pair.runFor(Duration.ofSeconds(15));
+        assertThat(ArchiveFixtures.getProgress(pair.primary).problem()).contains("belongs to another cluster");
+        assertThat(describeRows(pair.standby, "shipments"))
+                .isNotEmpty()
+                .isEqualTo(describeRows(pair.primary, ArchiveFixtures.restoreTable(pair.primary, timeMicros)));
+        pair.standby.assertViewEqualsBase();
+    }
+
+    @Test
+    void finishesDeleteThatWasUnfinishedAtFailover() {
+        var pair = new StandbyPair(1, 8);
+        ShipmentCluster primary = pair.primary;
+        writeLargePartition(primary);
+        pair.startStandby();
+        primary.waitFor(primary.startWrite(
+                primary.getMachine(0), LARGE_PARTITION_ID, List.of(createPartitionDelete(LARGE_PARTITION_ID))));
+        ArchiveFixtures.waitUntilArchived(primary);
+        long firstStepMicros = getFiles(primary).entrySet().stream()
+                .filter(file -> file.getKey().endsWith(".changes"))
+                .flatMap(file -> ArchiveSegment.decodeFile(file.getKey(), file.getValue()).stream())
+                .filter(element -> element.change() instanceof ArchivedChange.DeleteStep)
+                .mapToLong(ArchiveSegment.Element::timeMicros)
+                .min()
+                .orElseThrow();
+        endArchiveAt(pair, firstStepMicros);
+        pair.waitUntil(() -> pair.getState().position().timeMicros() == firstStepMicros);
+        assertThat(describeRows(pair.standby, "shipments")).hasSizeGreaterThan(PARTITION_COUNT);
+
+        pair.promoteStandby(true);
+
+        assertThat(describeRows(pair.standby, "shipments")).hasSize(PARTITION_COUNT);
+        pair.standby.assertViewEqualsBase();
+    }
+
+    @Test
+    void refusesPromotionAfterLiftAndReadsBeyondMaxLag() {
+        var pair = new StandbyPair(1, 4);
+        ShipmentCluster standby = pair.standby;
+        pair.startStandby();
+        assertThatThrownBy(() -> standby.writeRows(standby.getMachine(0), 1, 1, 1))
+                .hasMessageContaining("is a standby");
+        assertThat(standby.waitFor(standby.startRead(standby.getMachine(0), Shipments.TABLE, 0, false))
+                        .rows())
+                .isNotEmpty();
+
+        pair.fencePrimary();
+        assertThat(pair.<Boolean>runRequest(pair.primary, StandbyControl::liftFence))
+                .isTrue();
+        pair.primary.writeRows(pair.primary.getMachine(0), PARTITION_COUNT, 2, 10);
+        assertThatThrownBy(() -> pair.promoteStandby(false)).hasMessageContaining("is not fenced");
+
+        standby.getCluster().getBackupStorage().setFailing(true);
+        pair.runFor(Duration.ofSeconds(70));
+        assertThat(pair.getState().problem()).contains("injected failure");
+        assertThatThrownBy(() -> standby.waitFor(standby.startRead(standby.getMachine(0), Shipments.TABLE, 0, false)))
+                .hasMessageContaining("--max-lag");
+        standby.getCluster().getBackupStorage().setFailing(false);
+        pair.waitUntilApplied();
+        assertThat(describeRows(standby, "shipments")).isEqualTo(describeRows(pair.primary, "shipments"));
+    }
+
+    @Test
+    void keepsItsSeriesFromPruningAndContinuesInLaterOnes() {
+        var pair = new StandbyPair(1, 8);
+        startWorkload(pair, 1);
+        pair.startStandby();
+        pair.standby.getCluster().getBackupStorage().setFailing(true);
+        takePruningBackup(pair);
+        takePruningBackup(pair);
+        takePruningBackup(pair);
+        List<String> names = ArchiveFixtures.listBackupNames(pair.primary);
+        assertThat(names).hasSize(4);
+
+        pair.standby.getCluster().getBackupStorage().setFailing(false);
+        pair.waitUntilApplied();
+        assertThat(pair.getState().position().backupName()).isEqualTo(names.getLast());
+        takePruningBackup(pair);
+        assertThat(ArchiveFixtures.listBackupNames(pair.primary)).doesNotContain(names.getFirst());
+        pair.fencePrimary();
+        pair.promoteStandby(false);
+        assertThat(describeRows(pair.standby, "shipments")).isEqualTo(describeRows(pair.primary, "shipments"));
+    }
+
+    @Test
+    void continuesFromNextBackupAfterGap() {
+        var pair = new StandbyPair(1, 8);
+        ShipmentCluster primary = pair.primary;
+        writeLargePartition(primary);
+        pair.startStandby();
+        long archiveJobId = BackupFixtures.getMetadata(primary).findArchiveJob().id();
+        BackupFixtures.submitCommand(primary, new MetadataCommand.SetJobState(archiveJobId, JobState.CANCELLED));
+        pair.runFor(Duration.ofSeconds(15));
+        for (int id : List.of(LARGE_PARTITION_ID, 0, 1, 2)) {
+            primary.waitFor(primary.startWrite(primary.getMachine(0), id, List.of(createPartitionDelete(id))));
+        }
+        startWorkload(pair, 1);
+        pair.runFor(Duration.ofSeconds(5));
+
+        BackupFixtures.startJob(primary, JobKind.ARCHIVE, BackupOptions.createForBackup(LOCATION, "", 0));
+        pair.waitUntilApplied();
+
+        pair.fencePrimary();
+        pair.promoteStandby(false);
+        assertThat(describeRows(pair.standby, "shipments")).isEqualTo(describeRows(primary, "shipments"));
+        pair.standby.assertViewEqualsBase();
+    }
+
+    @Test
+    void reportsRowsThatDifferFromPrimary() {
+        var pair = new StandbyPair(1, 4);
+        pair.startStandby();
+        Machine machine = pair.standby.getMachine(0);
+        byte[] key = RowKeys.encodeRowKey(Shipments.TABLE, List.of(Values.encodeInt(1)), List.of(Values.encodeInt(0)));
+        int range = BackupFixtures.getMetadata(pair.standby).getLayout().getRange(RowKeys.getToken(key));
+        LongFunction<CompletableFuture<Boolean>> deleteRow = epoch -> pair.standby.call(
+                machine,
+                node -> ((ClusterDatabase) node.getDatabase())
+                        .writeRestoredRows(
+                                range,
+                                new EncodedWrite(
+                                        WriteKind.STANDBY_IMAGES,
+                                        0,
+                                        new StandbyImages(
+                                                        epoch,
+                                                        List.of(RowMutation.createDelete(key, List.of())),
+                                                        null,
+                                                        List.of(),
+                                                        List.of())
+                                                .toBytes()))
+                        .thenApply(_ -> true));
+        assertThatThrownBy(() -> pair.standby.waitFor(deleteRow.apply(0)))
+                .hasMessageContaining("beyond the standby's epoch 0");
+
+        pair.standby.waitFor(deleteRow.apply(pair.getState().epoch()));
+        pair.waitUntil(() -> pair.getState().problem() != null);
+
+        assertThat(pair.getState().problem()).contains("the digest of table freight.shipments differs");
+    }
+
+    @Test
+    void namesDamagedFileAndChangesNothing() {
+        var pair = new StandbyPair(1, 8);
+        pair.startStandby();
+        List<String> expectedRows = describeRows(pair.standby, "shipments");
+        Map<String, byte[]> files = getFiles(pair.primary);
+        Set<String> oldNames = Set.copyOf(files.keySet());
+        pair.primary.writeRows(pair.primary.getMachine(0), PARTITION_COUNT, 2, 10);
+        ArchiveFixtures.waitUntilArchived(pair.primary);
+        String name = files.keySet().stream()
+                .filter(file -> file.endsWith(".changes") && !oldNames.contains(file))
+                .findFirst()
+                .orElseThrow();
+        pair.primary.writeRows(pair.primary.getMachine(0), PARTITION_COUNT, 3, 10);
+        ArchiveFixtures.waitUntilArchived(pair.primary);
+        files.get(name)[20] ^= 1;
+
+        pair.waitUntil(() -> pair.getState().problem() != null);
+
+        assertThat(pair.getState().problem()).contains(name);
+        assertThat(describeRows(pair.standby, "shipments")).isEqualTo(expectedRows);
+        files.get(name)[20] ^= 1;
+        pair.waitUntilApplied();
+        assertThat(describeRows(pair.standby, "shipments")).isEqualTo(describeRows(pair.primary, "shipments"));
+    }
+
+    /** Replaces the rounds after {@code endMicros} with one that ends then, and stops the archive. */
+    private static void endArchiveAt(StandbyPair pair, long endMicros) {
+        ShipmentCluster primary = pair.primary;
+        primary.getCluster().getBackupStorage().setFailing(true);
+        String backupName = pair.getState().position().backupName();
+        List<ArchiveSeries.RoundName> rounds = pair.standby
+                .waitFor(ArchiveSeries.listRounds(pair.standby.getCluster().getBackupStorage(), LOCATION, backupName))
+                .rounds();
+        ArchiveSeries.RoundName lastRound = rounds.getLast();
+        String oldName = lastRound.getFileName(backupName);
+        ArchiveSeries.Round content =
+                BackupFile.decodeJson(oldName, getFiles(primary).get(oldName), ArchiveSeries.Round.class);
+        rounds.stream()
+                .filter(round -> round.endMicros() > endMicros)
+                .forEach(round -> getFiles(primary).remove(round.getFileName(backupName)));
+        String name = new ArchiveSeries.RoundName(lastRound.number(), lastRound.startMicros(), endMicros)
+                .getFileName(backupName);
+        getFiles(primary).put(name, BackupFile.encodeJson(name, content));
+    }
+
+    private static void writeLargePartition(ShipmentCluster primary) {
+        for (int firstStop = 0; firstStop < 4000; firstStop += 500) {
+            primary.waitFor(primary.startWrite(
+                    primary.getMachine(0),
+                    LARGE_PARTITION_ID,
+                    IntStream.range(firstStop, firstStop + 500)
+                            .mapToObj(stop -> ShipmentCluster.createUpsert(stop, 1, 1))
+                            .toList()));
+        }
+    }
+
+    private static void takePruningBackup(StandbyPair pair) {
+        ShipmentCluster primary = pair.primary;
+        String name = Manifest.createBackupName(
+                ArchiveFixtures.listBackupNames(primary),
+                Instant.EPOCH.plus(ArchiveFixtures.getTimeMicros(primary), ChronoUnit.MICROS));
+        long jobId = BackupFixtures.startJob(primary, JobKind.BACKUP, BackupOptions.createForBackup(LOCATION, name, 1));
+        pair.waitUntil(() -> BackupFixtures.findJob(primary, jobId).state() == JobState.DONE);
+        pair.runFor(Duration.ofSeconds(25));
+    }
+
+    /** Crashes each node once, and so also the driver. */
+    private static void crashStandbyNodes(StandbyPair pair, Random random) {
+        for (Machine machine : pair.standby.getMachines()) {
+            long epoch = pair.getState().epoch();
+            pair.waitUntil(() -> pair.getState().epoch() > epoch);
+            pair.runFor(Duration.ofMillis(random.nextInt(60)));
+            machine.crash();
+            pair.runFor(Duration.ofSeconds(3));
+            machine.start();
+            pair.runFor(Duration.ofSeconds(5));
+        }
+    }
+
+    /** Starts a logged batch or a single write at each tick, with partition deletes and with updates that keep a large cell. */
+    private static List<CompletableFuture<?>> startWorkload(StandbyPair pair, long seed) {
+        var random = new Random(seed);
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        ShipmentCluster primary = pair.primary;
+        pair.setTickAction(() -> {
+            int driver = results.size();
+            List<Integer> ids = random.ints(0, PARTITION_COUNT)
+                    .distinct()
+                    .limit(1 + random.nextInt(3))
+                    .boxed()
+                    .toList();
+            List<RowOperation> operations = ids.stream()
+                    .map(id -> switch (random.nextInt(8)) {
+                        case 0 -> createPartitionDelete(id);
+                        case 1, 2 ->
+                            ShipmentCluster.createUpsert(random.nextInt(3), driver, 1500 + random.nextInt(100));
+                        default ->
+                            new RowOperation.Upsert(
+                                    List.of(Values.encodeInt(random.nextInt(3))),
+                                    false,
+                                    List.of(new RowOperation.Assignment(Shipments.DRIVER, Values.encodeInt(driver))));
+                    })
+                    .toList();
+            results.add(primary.call(
+                    primary.getMachine(random.nextInt(3)),
+                    node -> node.getDatabase()
+                            .writeBatch(IntStream.range(0, ids.size())
+                                    .mapToObj(index -> new PartitionWrite(
+                                            Shipments.TABLE.id(),
+                                            node.getDatabase()
+                                                    .getMetadata()
+                                                    .schema()
+                                                    .version(),
+                                            List.of(Values.encodeInt(ids.get(index))),
+                                            List.of(operations.get(index)),
+                                            WriteTimestamp.NONE,
+                                            true))
+                                    .toList())));
+        });
+        return results;
+    }
+
+    private static RowOperation createPartitionDelete(int id) {
+        return new RowOperation.DeleteRange(
+                KeyRange.ofPrefix(RowKeys.encodePartitionPrefix(Shipments.TABLE, List.of(Values.encodeInt(id)))));
+    }
+}
