@@ -179,6 +179,7 @@ describes today's.
 ### Operations
 
 - [Backup and restore](design/backup.md)
+- [A standby cluster](design/standby.md)
 - [Point-in-time restore](design/point-in-time-restore.md)
 - [Undoing DROP and TRUNCATE](design/undrop.md)
 - [Import and export](design/import-export.md)
