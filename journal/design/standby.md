@@ -38,10 +38,18 @@ Only the chosen ones were built, so the others have reasons and no numbers.
 
 A lift and a promotion that race can both fail. The promotion's owner file then stays, and the operator promotes with `--accept-data-loss` or starts a new location.
 
+**Wrong guess.** An entry first stopped early by the size of its view deltas. That size is capped for each batch of entries, so replicas would have stopped at different rows. Only the `ApplyBudget` counts now.
+
+## Measurements
+
+One run: two clusters of three `1500m` nodes, with 8 and 16 ranges, each on six cores of a busy machine. `bench --profile small --key-distribution uniform --totals` loaded
+100,000 rows, and then wrote 8,000 a second for 40 s. The lag was 5 to 14 s, and once 20 s, while the rows were loaded. After the load, `fence` took 4.9 s and `standby promote` 1.4 s.
+The exports of the table and its three views were equal in both clusters.
+
 ## Not built
 
 - The first load and `restore` still pass through the Raft logs, not the bulk writer. A new driver repeats that load, and skips equal rows only in apply.
-- Nothing is measured: neither the rate that a standby sustains nor its catch-up. Each round lists every range's directory, and opens a snapshot of every range.
+- The highest rate that a standby sustains, and its catch-up after a long outage, are not measured. Each round lists every range's directory, and opens a snapshot of every range.
 - Images get no backpressure from lagging views, only the maintenance budget's.
 - `scripts/simulate` and `chaos` draw no switchover or failover. `StandbyTest` scripts both on two simulated clusters.
 - After `recover-range` on the standby the digests differ, and only a new standby helps.

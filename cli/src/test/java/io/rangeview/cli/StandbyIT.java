@@ -121,7 +121,7 @@ class StandbyIT {
     void failsOverThroughS3() throws Exception {
         try (var server = new S3Server(
                         Files.createDirectories(directory.resolve("bucket")).getParent());
-                var primary = ProcessCluster.startCluster("primary", 1, 4, server.getEnvironment());
+                var primary = ProcessCluster.startCluster("primary", 3, 4, server.getEnvironment());
                 var standby = ProcessCluster.startCluster("standby", 3, 2, server.getEnvironment())) {
             List<List<String>> expectedResults;
             try (CqlSession session = primary.openSession()) {
@@ -129,7 +129,7 @@ class StandbyIT {
                 changePrimary(primary, session, standby);
                 expectedResults = readResults(session);
             }
-            primary.killNodes(primary.getNode(1));
+            primary.killNodes(primary.getNode(1), primary.getNode(2), primary.getNode(3));
 
             CommandResult result = standby.runCommand("standby", "promote", "--accept-data-loss")
                     .assertSuccess();
@@ -139,7 +139,7 @@ class StandbyIT {
             try (CqlSession session = standby.openSession()) {
                 assertThat(readResults(session)).isEqualTo(expectedResults);
             }
-            primary.startNode(primary.getNode(1));
+            primary.runClusterCommand("start").assertSuccess();
             primary.runCommand("backup", "--to", "s3://bucket/primary").assertFailure(1, "belongs to another cluster");
         }
     }

@@ -102,7 +102,9 @@ record StandbyTransitions(MetadataDraft draft) {
 
     CommandResult updateStandby(MetadataCommand.UpdateStandby command) {
         Job job = StandbyState.findJob(draft.jobs);
+        // A recovery of older metadata can bring the job back after the promotion.
         if (job == null
+                || !draft.schema.isStandby()
                 || job.state().isTerminal()
                 || requireNonNull(job.specification().standby()).revision() + 1
                         != command.state().revision()) {
