@@ -38,6 +38,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
@@ -93,6 +96,29 @@ class StandbyTest {
         assertThat(describeRows(pair.standby, "shipments"))
                 .isNotEmpty()
                 .isEqualTo(describeRows(pair.primary, ArchiveFixtures.restoreTable(pair.primary, timeMicros)));
+        pair.standby.assertViewEqualsBase();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void completesBatchThatWasDividedAtFailover(long seed) {
+        var pair = new StandbyPair(seed, 8);
+        pair.startStandby();
+        pair.standby.getCluster().getBackupStorage().setFailing(true);
+        startWorkload(pair, seed);
+        pair.runFor(Duration.ofSeconds(5));
+        pair.setTickAction(() -> {});
+        pair.runFor(Duration.ofSeconds(15));
+        long timeMicros = findTimeWithinBatch(pair.primary);
+        List<String> expectedRows = describeRows(pair.primary, ArchiveFixtures.restoreTable(pair.primary, timeMicros));
+        pair.standby.getCluster().getBackupStorage().setFailing(false);
+        endArchiveAt(pair, timeMicros);
+        pair.waitUntil(() -> pair.getState().position().timeMicros() == timeMicros);
+        assertThat(describeRows(pair.standby, "shipments")).isNotEqualTo(expectedRows);
+
+        pair.promoteStandby(true);
+
+        assertThat(describeRows(pair.standby, "shipments")).isEqualTo(expectedRows);
         pair.standby.assertViewEqualsBase();
     }
 
@@ -251,6 +277,26 @@ class StandbyTest {
         files.get(name)[20] ^= 1;
         pair.waitUntilApplied();
         assertThat(describeRows(pair.standby, "shipments")).isEqualTo(describeRows(pair.primary, "shipments"));
+    }
+
+    /** Returns the time of the first part of the last batch whose parts have three different times. */
+    private static long findTimeWithinBatch(ShipmentCluster primary) {
+        Map<Long, SortedSet<Long>> partMicrosByBatch = new TreeMap<>();
+        getFiles(primary).entrySet().stream()
+                .filter(file -> file.getKey().endsWith(".changes"))
+                .flatMap(file -> ArchiveSegment.decodeFile(file.getKey(), file.getValue()).stream())
+                .forEach(element -> {
+                    if (element.change() instanceof ArchivedChange.TransactionPart part) {
+                        partMicrosByBatch
+                                .computeIfAbsent(part.transactionMicros(), _ -> new TreeSet<>())
+                                .add(element.timeMicros());
+                    }
+                });
+        return partMicrosByBatch.values().stream()
+                .filter(times -> times.size() == 3)
+                .toList()
+                .getLast()
+                .getFirst();
     }
 
     /** Replaces the rounds after {@code endMicros} with one that ends then, and stops the archive. */
