@@ -138,7 +138,6 @@ class ScanCacheTest {
     }
 
     @Test
-    @ExpectedFailure(message = "[whether the short scans are cached]")
     void shortScansEvictTheRecordsOfLongScansFirst() {
         writeAndFlush(0, 1400, new byte[1000]);
         for (int start = 800; start < 1400; start += 200) {
