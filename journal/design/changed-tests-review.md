@@ -90,4 +90,4 @@ The deferred seal widens the time in which damage looks like a torn write. A pro
 | After 200 ms without a request | 0 of 10 |
 | After 200 ms with an empty sync request every 5 ms | 10 of 10 |
 
-So the 20 ms count from the last request, not from the last frame. A loss needs a kill and damage of that frame. The lower sync count should then reveal it, which the probe did not test.
+So the 20 ms counted from the last request, not from the last frame. That is fixed, as is a second cause: a frame got no seal if an empty request arrived during its sync. `DirectLogRecoveryTest` covers both. A loss needs a kill and damage of that frame. The lower sync count should then reveal it, which the probe did not test.

@@ -14,13 +14,16 @@ final class LogWriterThread {
     private static final long UNPACED_FRAME_BYTES = 1 << 20;
 
     /** A direct write of the seal costs almost as much as a sync, so a busy log omits it. */
-    private static final long SEAL_DELAY_MILLIS = 20;
+    private static final long SEAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final SyncPacer pacer;
     private final LongConsumer syncObserver;
     private final Semaphore wakeSignals = new Semaphore(0);
     private volatile boolean isStopping;
     private @Nullable Thread thread;
+
+    /** {@link #SEAL_DELAY_NANOS} after the last sync of a frame with records. Requests without records do not postpone it. */
+    private long sealDeadlineNanos = System.nanoTime();
 
     LogWriterThread(long maxSyncIntervalNanos, LongConsumer syncObserver) {
         this.syncObserver = syncObserver;
@@ -68,9 +71,16 @@ final class LogWriterThread {
                 long startNanos = System.nanoTime();
                 frameBytes = log.getUnsyncedBytes();
                 pacer.recordSyncStart(startNanos, log.getPendingEntryCount());
+                long syncCount = log.getSyncCount();
                 log.writeFrame();
                 isFrameDue = log.syncFrame();
-                syncObserver.accept(System.nanoTime() - startNanos);
+                long endNanos = System.nanoTime();
+                syncObserver.accept(endNanos - startNanos);
+                if (log.getSyncCount() > syncCount) {
+                    sealDeadlineNanos = endNanos + SEAL_DELAY_NANOS;
+                } else if (endNanos - sealDeadlineNanos >= 0) {
+                    log.flushSeal();
+                }
             } while (isFrameDue);
         } while (!isLastRound);
         log.flushSeal();
@@ -78,7 +88,7 @@ final class LogWriterThread {
 
     private void waitForRequest(SegmentedRaftLog log) {
         try {
-            if (!wakeSignals.tryAcquire(SEAL_DELAY_MILLIS, TimeUnit.MILLISECONDS)) {
+            if (!wakeSignals.tryAcquire(sealDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
                 log.flushSeal();
                 wakeSignals.acquire();
             }

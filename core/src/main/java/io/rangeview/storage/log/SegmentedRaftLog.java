@@ -52,6 +52,9 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
     private boolean isSyncCountDue;
     private @Nullable StorageException failure;
 
+    /** The end of the last frame with records, or 0 once it has a seal. Owned by the writer. */
+    private int dueSealOffset;
+
     private SegmentedRaftLog(
             SegmentFiles files, RaftLogOptions options, Runnable wakeWriter, @Nullable LogWriterThread writerThread)
             throws IOException {
@@ -348,7 +351,14 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
         runDiskOperation(this::removeTrimmedSegments);
         runDiskOperation(files::deleteSparesAboveLimit);
         if (hasRecords) {
-            runDiskOperation(() -> maintainFiles(frame));
+            dueSealOffset = frame.getEndOffset();
+            if (frame.isFirstInSegment()) {
+                runDiskOperation(relocator::relocateStalledGroups);
+            }
+        }
+        // The frame that is due would replace the seal, unless it turns out to be empty.
+        if (!hasRecords || isIdle()) {
+            runDiskOperation(this::writeSeal);
         }
         synchronized (this) {
             buffer.finishFrame(frame);
@@ -412,12 +422,10 @@ public final class SegmentedRaftLog implements RaftLog, AutoCloseable {
         return !isSyncRequested;
     }
 
-    private void maintainFiles(Frame frame) throws IOException {
-        if (frame.isFirstInSegment()) {
-            relocator.relocateStalledGroups();
-        }
-        if (isIdle()) {
-            files.writeSeal(frame.getEndOffset(), syncCount.get() + 1);
+    private void writeSeal() throws IOException {
+        if (dueSealOffset != 0) {
+            files.writeSeal(dueSealOffset, syncCount.get() + 1);
+            dueSealOffset = 0;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.rangeview.storage.log;
 
+import static io.rangeview.storage.range.RangeFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import io.rangeview.raft.Entry;
 import io.rangeview.raft.EntryType;
 import io.rangeview.storage.CorruptionException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +58,34 @@ final class DirectLogRecoveryTest {
         }
 
         assertDamageOfLastEntryIsReported(readSegment());
+    }
+
+    @Test
+    void sealsTheLastFrameWhileEmptySyncRequestsKeepArriving() throws IOException {
+        try (SegmentedRaftLog log = SegmentedRaftLog.open(directory.resolve("log"), OPTIONS)) {
+            appendSyncedEntry(log);
+            requestSyncsUntilClosed(log);
+            appendSyncedEntry(log);
+
+            waitUntil("a seal follows the last frame", this::isLastFrameSealed);
+            assertDamageOfLastEntryIsReported(readSegment());
+        }
+    }
+
+    /** The rest of a frame's last block is zeros until the seal is written. */
+    private boolean isLastFrameSealed() {
+        try {
+            byte[] segment = readSegment();
+            int endOffset = findLastPayload(segment) + payloads.getLast().length;
+            return IntStream.range(endOffset, segment.length).anyMatch(offset -> segment[offset] != 0);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Each callback runs on the writer's thread and requests the next sync, so the writer is never idle. */
+    private static void requestSyncsUntilClosed(SegmentedRaftLog log) {
+        log.requestSync(Runnable::run, () -> requestSyncsUntilClosed(log));
     }
 
     private void assertDamageOfLastEntryIsReported(byte[] segment) {
