@@ -518,10 +518,24 @@ public final class BaseReplica {
      * if the reader reached a damaged table, or if it found drift, which closes the replica.
      */
     public <T> void readSnapshot(WorkerPool workers, Function<StoreReader, T> reader, Consumer<@Nullable T> callback) {
+        readSnapshot(workers, store::openSnapshot, reader, callback);
+    }
+
+    /** As {@link #readSnapshot}, but it takes cached rows from memory, and so does not find damaged files. */
+    public <T> void readCachingSnapshot(
+            WorkerPool workers, Function<StoreReader, T> reader, Consumer<@Nullable T> callback) {
+        readSnapshot(workers, store::openCachingSnapshot, reader, callback);
+    }
+
+    private <T> void readSnapshot(
+            WorkerPool workers,
+            Supplier<StoreSnapshot> opener,
+            Function<StoreReader, T> reader,
+            Consumer<@Nullable T> callback) {
         DamagedTables guardedTables = damagedTables;
         workers.<CheckedRead<T>>submit(
                 () -> {
-                    try (StoreSnapshot snapshot = store.openSnapshot()) {
+                    try (StoreSnapshot snapshot = opener.get()) {
                         return CheckedRead.run(() -> reader.apply(guardedTables.guardReader(snapshot)));
                     } catch (DamagedTables.AccessException _) {
                         return new CheckedRead<>(null, null);

@@ -224,7 +224,7 @@ final class CatchUpScheduler {
         WorkerPool workers = isForeground
                 ? environment.runtime().foregroundWorkers()
                 : environment.runtime().backgroundWorkers();
-        replica.readSnapshot(replica.limitChangeLogReads(workers, cursor), read, result -> {
+        replica.readCachingSnapshot(replica.limitChangeLogReads(workers, cursor), read, result -> {
             if (countBytes(listMutations(result)) > ChunkReservation.OVERSIZED_CHUNK_BYTES) {
                 markOversized(feed);
                 environment.runtime().loop().schedule(PERMIT_TIMEOUT_NANOS, reservation::releasePermit);

@@ -48,6 +48,32 @@ final class CatchUpTest {
                 () -> countReadableRanges(lagging) == VIEW_COUNT * ShipmentCluster.RANGE_COUNT);
     }
 
+    /** The node has applied the rows' entries before its crash, and its view store has not flushed them. */
+    @Test
+    void readsBaseRowsThroughTheCache() {
+        cluster.createView(ShipmentCluster.DRIVER_VIEW);
+        Machine lagging = cluster.getMachine(2);
+        lagging.getDisk().getViewStore().flush();
+        lagging.getDisk().getViewStore().setAutomaticFlushProbability(0);
+        cluster.writeRows(cluster.getMachine(0), 10, 1, 100);
+        cluster.assertConvergence(10);
+        lagging.getDisk().getBaseStore().flush();
+        lagging.crash();
+        long initialCount = countCachingSnapshots();
+
+        lagging.start();
+        cluster.assertConvergence(10);
+
+        assertThat(cluster.sumCounter(Counter.CATCH_UP_ROWS)).isPositive();
+        assertThat(countCachingSnapshots()).isGreaterThan(initialCount);
+    }
+
+    private long countCachingSnapshots() {
+        return cluster.getMachines().stream()
+                .mapToLong(machine -> machine.getDisk().getBaseStore().getCachingSnapshotCount())
+                .sum();
+    }
+
     /** The deltas of the write exceed what live frames carry, so every feed catches up over the row. */
     @Test
     void queuesOneOversizedRowForEachStream() {
