@@ -39,6 +39,9 @@ final class ReplicaSelector {
     /** Another replica reads the table files, at several times the cost, so a short queue must not divert reads. */
     private static final int MAX_PENDING_READS_WITH_AFFINITY = 32;
 
+    /** Near the peak, the replicas lag briefly in turn. Diverted pages would cost the others enough to make them lag too. */
+    private static final long MAX_CACHING_REPLICA_LAG_NANOS = ServiceLimits.VIEW_LAG_NANOS;
+
     private static final int MAX_PENDING_LOOKUPS_IN_ONE_SLOT = 32;
 
     /** An expiry stops a consumer, so it waits this long for a replica that is paused or restarts. */
@@ -97,11 +100,15 @@ final class ReplicaSelector {
             List<Long> replicaIds = getReplicaIds(range, operation);
             return skipAvoidedSlots(replicaIds, localSite.findNearestSlot(replicaIds, 0));
         }
-        return chooseFirstSlot(
-                getReplicaIds(range, operation),
-                viewRead == null || operation.getPreferredNodeId() != ShardRuntime.NO_NODE
-                        ? operation.getPreferredNodeId()
-                        : findCachingReplica(range, viewRead, pendingViewReadCount));
+        List<Long> replicaIds = getReplicaIds(range, operation);
+        if (viewRead == null || operation.getPreferredNodeId() != ShardRuntime.NO_NODE) {
+            return chooseFirstSlot(replicaIds, operation.getPreferredNodeId());
+        }
+        long cachingNodeId = findCachingReplica(range, viewRead, pendingViewReadCount);
+        int cachingSlot = replicaIds.indexOf(cachingNodeId);
+        return cachingSlot >= 0 && !shouldAvoid(cachingNodeId, MAX_CACHING_REPLICA_LAG_NANOS)
+                ? cachingSlot
+                : chooseFirstSlot(replicaIds, cachingNodeId);
     }
 
     /** Returns how many replicas can answer {@code operation} in the cluster's layout. */
@@ -243,8 +250,12 @@ final class ReplicaSelector {
         return CacheAffinity.findCachingReplica(environment.metadata().get(), localSite, range, viewRead);
     }
 
-    /** A slow coordinator gains nothing from another replica, whose answer would pass through the same link and queues. */
     private boolean shouldAvoid(long nodeId) {
+        return shouldAvoid(nodeId, ServiceLimits.MAX_QUEUE_DELAY_NANOS);
+    }
+
+    /** A slow coordinator gains nothing from another replica, whose answer would pass through the same link and queues. */
+    private boolean shouldAvoid(long nodeId, long maxLagNanos) {
         if (nodeId == environment.runtime().nodeId()
                 && environment.lacksDiskSpace().getAsBoolean()) {
             return true;
@@ -252,7 +263,7 @@ final class ReplicaSelector {
         if (nodeId == environment.runtime().nodeId() && areLoopsSaturated.getAsBoolean()) {
             return environment.loads().getPhase(nodeId).isOutOfService();
         }
-        return environment.loads().isBehind(nodeId)
+        return environment.loads().isBehind(nodeId, maxLagNanos)
                 || (nodeId != environment.runtime().nodeId()
                         && environment.isSlowNode().test(nodeId));
     }

@@ -263,9 +263,9 @@ public final class ShardCoordinator {
                 nowNanos + requestTimeoutNanos,
                 selector.countSlots(operation));
         if (!operation.isWrite()) {
-            // In overload the other replicas have no time either, and would read their files.
+            // While writes are delayed, the other replicas have no time either, and would read their files.
             call.setFirstSlot(selector.chooseFirstSlot(
-                    range, operation, readThrottle.isOverloaded() ? 0 : calls.getViewReadCount(range)));
+                    range, operation, readThrottle.isLimitingReads() ? 0 : calls.getViewReadCount(range)));
         }
         boolean hasRoom = calls.hasRoomFor(operation);
         calls.addCall(call);

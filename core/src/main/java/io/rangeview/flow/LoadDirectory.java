@@ -130,8 +130,13 @@ public final class LoadDirectory {
 
     /** Returns whether this shard of {@code nodeId} is out of service, or lags by more than a queue should delay it. */
     public boolean isBehind(long nodeId) {
+        return isBehind(nodeId, MAX_QUEUE_DELAY_NANOS);
+    }
+
+    /** As {@link #isBehind(long)}, with a {@code maxLagNanos} of at least {@link ServiceLimits#MAX_QUEUE_DELAY_NANOS}. No lower lag is reported. */
+    public boolean isBehind(long nodeId, long maxLagNanos) {
         ReceivedReport report = findReport(nodeId);
-        return report != null && isBehind(report.load());
+        return report != null && isBehind(report.load(), maxLagNanos);
     }
 
     /** Returns the highest lag of a view range, or 0 if none lags. */
@@ -166,8 +171,8 @@ public final class LoadDirectory {
         return viewRanges.isEmpty() ? null : viewRanges;
     }
 
-    private static boolean isBehind(LoadReport load) {
-        return load.phase().isOutOfService() || load.viewLagNanos() >= MAX_QUEUE_DELAY_NANOS;
+    private static boolean isBehind(LoadReport load, long maxLagNanos) {
+        return load.phase().isOutOfService() || load.viewLagNanos() >= maxLagNanos;
     }
 
     private static boolean isInFullService(LoadReport load) {
@@ -175,7 +180,7 @@ public final class LoadDirectory {
     }
 
     private static boolean needsReport(LoadReport load) {
-        return isBehind(load) || !isInFullService(load);
+        return isBehind(load, MAX_QUEUE_DELAY_NANOS) || !isInFullService(load);
     }
 
     private long getLifetimeNanos(LoadReport load) {

@@ -437,6 +437,11 @@ public final class ReadThrottle {
         return new Read(scanQueue, NO_HASH, true, false, deadlineNanos, refusalCallback);
     }
 
+    /** See {@link CostScheduler#isLimitingReads}. */
+    public boolean isLimitingReads() {
+        return scheduler.isLimitingReads();
+    }
+
     /** See {@link CostScheduler#isOverloaded}. */
     public boolean isOverloaded() {
         return scheduler.isOverloaded();

@@ -344,9 +344,10 @@ final class ViewSnapshotReader {
         return fillsCache ? store.openCachingSnapshot() : store.openNonFillingSnapshot();
     }
 
-    /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. */
+    /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. Every replica caches single rows. */
     private boolean shouldFillCache(ProofRequirement requirement) {
         return !store.exceedsScanCache()
+                || requirement.request().keys().isSingleKey()
                 || CacheAffinity.findCachingReplica(
                                 metadataService.getMetadata(),
                                 localSite,

@@ -3,6 +3,8 @@ package io.rangeview.simulation.paging;
 import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.flow.LoadReport;
+import io.rangeview.flow.NodePhase;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.schema.KeyRange;
@@ -12,12 +14,16 @@ import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.ModelRow;
+import io.rangeview.transport.Channel;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which of three replicas reads a page of a view partition. */
 final class PageRoutingTest {
@@ -85,6 +91,24 @@ final class PageRoutingTest {
 
         assertThat(getViewReadBytes(coordinatorIndex)).isGreaterThan(initialBytes);
         assertThat(findServingNode(coordinatorIndex, 1, ROW_COUNT)).isEqualTo(chosenIndex);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, true", "1500, false"})
+    void pageLeavesTheChosenReplicaOnlyBeyondTheLagLimit(long lagMillis, boolean isChosenReplicaExpected) {
+        markCachesExceeded();
+        moveRows(1);
+        int chosenIndex = findServingNode(0, 1, ROW_COUNT);
+        int coordinatorIndex = (chosenIndex + 1) % NODE_COUNT;
+        var report = new LoadReport(Duration.ofMillis(lagMillis).toNanos(), NodePhase.SERVING, 100);
+
+        cluster.getMachine(coordinatorIndex)
+                .getProcess()
+                .getTransport(0)
+                .injectMessage(cluster.getMachine(chosenIndex).getDisk().getNodeId(), Channel.LOAD, report.toBytes());
+
+        assertThat(findServingNode(coordinatorIndex, 1, ROW_COUNT) == chosenIndex)
+                .isEqualTo(isChosenReplicaExpected);
     }
 
     private void markCachesExceeded() {
