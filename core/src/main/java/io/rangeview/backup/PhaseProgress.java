@@ -14,6 +14,9 @@ public final class PhaseProgress {
     private final int phase;
     private final BitSet finishedRanges = new BitSet();
     private int rangeCount;
+    /** The finished ranges of a {@link BulkLoad}. Its replicas record them, so the bit set omits them. */
+    private int loadedRangeCount;
+
     private long byteCount;
     private long rowCount;
 
@@ -47,8 +50,23 @@ public final class PhaseProgress {
         rowCount += result.rowCount();
     }
 
+    /** Forgets the counts of earlier attempts, which have added no result. */
+    void restartCounts(int newRangeCount) {
+        rangeCount = newRangeCount;
+        loadedRangeCount = 0;
+        byteCount = 0;
+        rowCount = 0;
+    }
+
+    /** Counts a range of a {@link BulkLoad} as finished. */
+    void addCounts(long rangeByteCount, long rangeRowCount) {
+        loadedRangeCount++;
+        byteCount += rangeByteCount;
+        rowCount += rangeRowCount;
+    }
+
     int countFinishedRanges() {
-        return finishedRanges.cardinality();
+        return finishedRanges.cardinality() + loadedRangeCount;
     }
 
     JobProgress createReport(boolean isFinished, @Nullable String failure) {
@@ -56,7 +74,7 @@ public final class PhaseProgress {
         return new JobProgress(
                 phase,
                 isFinished,
-                finishedRanges.cardinality(),
+                countFinishedRanges(),
                 rangeCount,
                 words,
                 List.of(),

@@ -15,13 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The phases of a restore.
  *
  * <pre>
  * 0  reads and checks the whole backup and the free disk space, and changes nothing
- * 1  adds staged tables, which clients cannot see, and fills them
+ * 1  adds staged tables, which clients cannot see, and fills them, by a {@link BulkLoad} or through the logs
  * 2  publishes the tables and the roles in one command, which also ends the phase
  * 3  waits until all ranges have the tables, and the reachable nodes have built the views
  * </pre>
@@ -61,27 +62,53 @@ record RestorePhases(Driver driver) {
     }
 
     private CompletableFuture<Boolean> loadRanges(RestoreSource source, RestorePlan plan) {
+        boolean isBulkLoad =
+                BulkLoad.isApplicable(driver.getMetadata(), source.images().size());
         return changeSchema(schema -> {
                     plan.checkConflicts(schema);
-                    return plan.stageTables(schema, driver.job().id(), source.hashCuts());
+                    return plan.stageTables(schema, driver.job().id(), source.hashCuts(), isBulkLoad);
                 })
                 .thenCompose(_ -> driver.refreshMetadata())
                 .thenCompose(metadata -> {
-                    Schema schema = metadata.schema();
-                    RestorePlan.checkCutHash(schema, driver.job().id(), source.hashCuts());
-                    Map<Integer, Integer> tableIds =
-                            RestorePlan.findStagedTableIds(schema, driver.job().id());
-                    var load = runTasks(
-                            source,
-                            range -> new Task.LoadRange(
-                                    driver.job().id(),
-                                    getLocation(),
-                                    plan.selectTables(source.images().get(range)),
-                                    source.findCut(range),
-                                    tableIds,
-                                    schema.version()));
-                    return new RestoreDiskGuard(driver).monitorLoad(load.thenApply(_ -> true));
+                    RestorePlan.checkCutHash(metadata.schema(), driver.job().id(), source.hashCuts());
+                    List<Task.SourceRange> sources = IntStream.range(
+                                    0, source.images().size())
+                            .mapToObj(range -> new Task.SourceRange(
+                                    plan.selectTables(source.images().get(range)), source.findCut(range)))
+                            .toList();
+                    return new RestoreDiskGuard(driver).monitorLoad(loadTables(sources, metadata.schema()));
                 });
+    }
+
+    private CompletableFuture<Boolean> loadTables(List<Task.SourceRange> sources, Schema schema) {
+        if (!RestorePlan.isBulkLoad(schema, driver.job().id())) {
+
+            return loadThroughLogs(driver, sources, schema, false);
+        }
+        Map<Integer, Integer> tableIds =
+                RestorePlan.findStagedTableIds(schema, driver.job().id());
+        return new BulkLoad(driver, getLocation(), sources, tableIds, schema.version(), true)
+                .loadRanges()
+                .thenCompose(hasOmittedRows -> hasOmittedRows
+                        ? loadThroughLogs(driver.withSeparateProgress(), sources, schema, true)
+                        : CompletableFuture.completedFuture(true));
+    }
+
+    private CompletableFuture<Boolean> loadThroughLogs(
+            Driver loadDriver, List<Task.SourceRange> sources, Schema schema, boolean isEditedOnly) {
+        Map<Integer, Integer> tableIds =
+                RestorePlan.findStagedTableIds(schema, driver.job().id());
+        IntFunction<Task> taskFactory = range -> new Task.LoadRange(
+                driver.job().id(),
+                getLocation(),
+                sources.get(range).image(),
+                sources.get(range).cut(),
+                tableIds,
+                schema.version(),
+                isEditedOnly);
+        return new RangeTasks(loadDriver, sources.size(), _ -> driver.listReachableMembers(), taskFactory, true)
+                .runTasks()
+                .thenApply(_ -> true);
     }
 
     /** Yields whether a concurrent schema change requires another attempt. */

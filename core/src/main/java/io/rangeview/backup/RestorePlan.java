@@ -36,6 +36,9 @@ public final class RestorePlan {
     /** Only staged tables have it. */
     private static final String CUT_HASH_OPTION = "restore_cut_hash";
 
+    /** Marks the staged tables that a {@link BulkLoad} fills. */
+    private static final String BULK_LOAD_OPTION = "restore_bulk_load";
+
     private final Schema source;
     private final BackupOptions options;
     private final List<Table> sourceTables;
@@ -63,7 +66,7 @@ public final class RestorePlan {
 
     /** Returns the schema that the restore would leave. */
     public Schema checkConflicts(Schema schema) {
-        return publishTables(stageTables(schema, 0, null), 0);
+        return publishTables(stageTables(schema, 0, null, false), 0);
     }
 
     /** Returns the part of {@code image} that the restore reads. */
@@ -84,25 +87,33 @@ public final class RestorePlan {
      *
      * @param cutHash as in {@link RestoreSource#hashCuts}
      */
-    Schema stageTables(Schema schema, long jobId, @Nullable String cutHash) {
+    Schema stageTables(Schema schema, long jobId, @Nullable String cutHash, boolean isBulkLoad) {
         if (sourceTables.isEmpty() || !StagedTables.listTables(schema, jobId).isEmpty()) {
             return schema;
         }
         List<Table> tables = new ArrayList<>(schema.tables());
+
         int nextId = schema.nextTableId();
         for (Table table : sourceTables) {
             // The upgrade of an older format waits until the table is whole, because it scans the keys.
             tables.add(table.withId(nextId++)
-                    .withOptions(addCutHash(table.options(), cutHash))
+                    .withOptions(addOptions(table.options(), cutHash, isBulkLoad && !schema.isArchived()))
                     .withName(StagedTables.getKeyspaceName(jobId), Integer.toString(table.id()))
                     .withFormatVersion(Table.FORMAT_VERSION));
         }
         return schema.withTables(tables);
     }
 
-    private static Map<String, String> addCutHash(Map<String, String> tableOptions, @Nullable String cutHash) {
+    static boolean isBulkLoad(Schema schema, long jobId) {
+        return StagedTables.listTables(schema, jobId).stream()
+                .anyMatch(table -> table.options().containsKey(BULK_LOAD_OPTION));
+    }
+
+    private static Map<String, String> addOptions(
+            Map<String, String> tableOptions, @Nullable String cutHash, boolean isBulkLoad) {
         Map<String, String> newOptions = new TreeMap<>(tableOptions);
         newOptions.compute(CUT_HASH_OPTION, (_, _) -> cutHash);
+        newOptions.compute(BULK_LOAD_OPTION, (_, _) -> isBulkLoad ? "true" : null);
         return newOptions;
     }
 

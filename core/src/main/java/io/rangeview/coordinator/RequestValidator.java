@@ -18,7 +18,9 @@ import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.table.command.RestoredRows;
 import io.rangeview.table.command.StandbyImages;
+import io.rangeview.table.command.TableSeal;
 import io.rangeview.table.row.RowMutation;
+import io.rangeview.table.state.RowBounds;
 import java.util.List;
 
 /**
@@ -121,6 +123,10 @@ final class RequestValidator {
                 require(layout.getRange(RowKeys.getToken(row.key())) == range, "its row is in another range");
                 RestoredRows.checkRow(row);
             }
+            return;
+        }
+        if (kind == WriteKind.SEAL) {
+            new RowBounds().addBounds(TableSeal.readFrom(reader).rowBounds(), 0);
             return;
         }
         if (kind == WriteKind.STANDBY_IMAGES) {

@@ -29,7 +29,10 @@ public enum WriteKind {
     /** Applies a stored part of a committed transaction. No entry has this kind. */
     COMMITTED_PART,
     /** Stores changes of the primary in its standby. It needs feature version 8. */
-    STANDBY_IMAGES;
+    STANDBY_IMAGES,
+
+    /** Makes the rows count that a bulk load has stored in staged tables. It needs feature version 8. */
+    SEAL;
 
     private static final WriteKind[] KINDS = values();
 
@@ -54,6 +57,7 @@ public enum WriteKind {
         return this != BATCH_LOG
                 && this != RESTORE
                 && this != STANDBY_IMAGES
+                && this != SEAL
                 && this != BATCH_ABORT
                 && this != TRANSACTION_STEP;
     }

@@ -63,7 +63,7 @@ final class RestorePlanTest {
                 KEYSPACE_SCHEMA.withTables(List.of(Shipments.TABLE.withOptions(options), view.withOptions(options))),
                 backupOptions);
 
-        Schema schema = plan.publishTables(plan.stageTables(Schema.EMPTY, 7, null), 7);
+        Schema schema = plan.publishTables(plan.stageTables(Schema.EMPTY, 7, null, true), 7);
 
         assertThat(schema.tables())
                 .hasSize(2)

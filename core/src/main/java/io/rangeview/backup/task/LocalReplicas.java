@@ -158,7 +158,7 @@ public record LocalReplicas(ShardRuntime runtime, ShardCalls<ReplicaHost> hosts)
                 });
     }
 
-    private <T> CompletableFuture<T> callFreshReplica(int range, BiConsumer<BaseReplica, Consumer<@Nullable T>> call) {
+    <T> CompletableFuture<T> callFreshReplica(int range, BiConsumer<BaseReplica, Consumer<@Nullable T>> call) {
         return callShard(range, (host, done) -> {
             BaseReplica replica = host.findReplica(range);
             if (replica == null) {
@@ -176,7 +176,7 @@ public record LocalReplicas(ShardRuntime runtime, ShardCalls<ReplicaHost> hosts)
     }
 
     /** {@code call} passes null for a failure. */
-    private <T> CompletableFuture<T> callShard(int range, BiConsumer<ReplicaHost, Consumer<@Nullable T>> call) {
+    <T> CompletableFuture<T> callShard(int range, BiConsumer<ReplicaHost, Consumer<@Nullable T>> call) {
         CompletableFuture<Optional<T>> future = new CompletableFuture<>();
         hosts.<Optional<T>>callShard(
                 range,

@@ -7,7 +7,11 @@ import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.WriteKind;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
+import io.rangeview.table.apply.RowRestorer;
 import io.rangeview.table.command.RestoredRows;
+import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.row.RowMutation;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +40,7 @@ final class RangeLoad {
     private final Steps steps;
     private final Task.LoadRange task;
     private final RangeLayout layout;
+    private final Schema schema;
     private final ImageReader reader;
     private CompletableFuture<?> previousChunk = completedFuture(true);
     private long byteCount;
@@ -73,6 +78,7 @@ final class RangeLoad {
         this.steps = steps;
         this.task = task;
         this.layout = environment.database().getMetadata().getLayout();
+        this.schema = environment.database().getMetadata().schema();
         this.reader = reader;
     }
 
@@ -85,16 +91,33 @@ final class RangeLoad {
     /** Reads a chunk while the previous one is being written, one entry at a time. */
     private CompletableFuture<Boolean> loadChunk() {
         return reader.readRows()
-                .thenCompose(rows -> {
-                    rowCount += rows.size();
-                    return steps.runOnWorker(() -> encodeEntries(splitRows(rows)));
-                })
+                .thenCompose(rows -> steps.runOnWorker(() -> {
+                    List<RowMutation> selectedRows = task.isEditedOnly() ? selectEditedRows(rows) : rows;
+                    rowCount += selectedRows.size();
+                    return encodeEntries(splitRows(selectedRows));
+                }))
                 .thenCombine(previousChunk, (entries, _) -> {
                     for (Entry entry : entries) {
                         previousChunk = previousChunk.thenCompose(_ -> writeEntry(entry));
                     }
                     return reader.hasMoreRows();
                 });
+    }
+
+    private List<RowMutation> selectEditedRows(List<RowMutation> rows) {
+        List<PendingDelete.Remainder> deletes = RestoredRows.decodePendingDeletes(reader.getPendingDeletes());
+        return rows.stream()
+                .filter(row -> RowRestorer.needsEdit(getStagedTable(row), row, deletes))
+                .toList();
+    }
+
+    private Table getStagedTable(RowMutation row) {
+        Table table =
+                schema.findTable(Objects.requireNonNull(task.stagedTableIds().get(RowKeys.getTableId(row.key()))));
+        if (table == null) {
+            throw BackupException.createUnavailable("its schema lacks a staged table");
+        }
+        return table;
     }
 
     /** Divides the large cells of each row among parts that all have its record. */

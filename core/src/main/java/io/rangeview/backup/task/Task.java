@@ -26,6 +26,7 @@ public sealed interface Task {
      * Writes the rows of {@code image}, with the changes of {@code cut}, to their ranges in this cluster.
      *
      * @param stagedTableIds by the id that each table has in the backup
+     * @param isEditedOnly whether it writes only the rows that a {@link LoadReplica} omits
      */
     record LoadRange(
             long jobId,
@@ -33,7 +34,26 @@ public sealed interface Task {
             RangeImage image,
             @Nullable RangeCut cut,
             Map<Integer, Integer> stagedTableIds,
-            long schemaVersion)
+            long schemaVersion,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isEditedOnly)
+            implements Task {}
+
+    /** One range of a backup, with the archived changes of {@code cut}. */
+    record SourceRange(RangeImage image, @Nullable RangeCut cut) {}
+
+    /**
+     * Stores the rows of {@code sources} that lie in {@code range} in the node's replica, unless that has them already.
+     *
+     * @param stagedTableIds as in {@link LoadRange}
+     * @param omitsEditedRows whether it omits the rows that an unfinished delete or column drop would change
+     */
+    record LoadReplica(
+            long jobId,
+            String location,
+            int range,
+            List<SourceRange> sources,
+            Map<Integer, Integer> stagedTableIds,
+            boolean omitsEditedRows)
             implements Task {}
 
     /** The archived entries of one range of a standby's primary that follow {@code cursor} and are in {@code cut}. */
@@ -68,7 +88,7 @@ public sealed interface Task {
     /** Runs while a restore loads rows, and fails once the node's disk reaches its reserve. */
     record MonitorDiskSpace(long jobId) implements Task {}
 
-    /** Stops the node's {@link LoadRange} tasks of a job. */
+    /** Stops the node's {@link LoadRange} and {@link LoadReplica} tasks of a job. */
     record CancelLoads(long jobId) implements Task {}
 
     /** Delays the logged batches that the node coordinates, and waits for those that have started. */

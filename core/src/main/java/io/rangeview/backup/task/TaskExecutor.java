@@ -57,7 +57,28 @@ public final class TaskExecutor {
                 RangeArchiver.findUnarchivedParts(replicas, range, cursor);
             case Task.FindCut find ->
                 new CutFinder(environment, steps, find).findCut().thenApply(TaskResult::fromCut);
-            case Task.LoadRange load -> loadRange(load, steps);
+            case Task.LoadRange load ->
+                runLoad(
+                        load.jobId(),
+                        steps,
+                        runReader(
+                                load.location(),
+                                load.image(),
+                                load.cut(),
+                                steps,
+                                reader -> new RangeLoad(environment, steps, load, reader).loadRange()));
+            case Task.LoadReplica load ->
+                runLoad(
+                        load.jobId(),
+                        steps,
+                        new ReplicaLoad(
+                                        environment,
+                                        replicas,
+                                        steps,
+                                        load,
+                                        (source, consumer) -> runReader(
+                                                load.location(), source.image(), source.cut(), steps, consumer))
+                                .loadReplica());
             case Task.SeedStandby(
                     String location,
                     RangeImage image,
@@ -109,16 +130,11 @@ public final class TaskExecutor {
         };
     }
 
-    private CompletableFuture<TaskResult> loadRange(Task.LoadRange task, Steps steps) {
-        var load = new RunningLoad(task.jobId(), steps);
+    /** Lets {@link Task.CancelLoads} end {@code result}. */
+    private CompletableFuture<TaskResult> runLoad(long jobId, Steps steps, CompletableFuture<TaskResult> result) {
+        var load = new RunningLoad(jobId, steps);
         runningLoads.add(load);
-        return steps.awaitResult(runReader(
-                        task.location(),
-                        task.image(),
-                        task.cut(),
-                        steps,
-                        reader -> new RangeLoad(environment, steps, task, reader).loadRange()))
-                .whenComplete((_, _) -> runningLoads.remove(load));
+        return steps.awaitResult(result).whenComplete((_, _) -> runningLoads.remove(load));
     }
 
     /** Passes a reader of {@code image} and the changes of {@code cut} to {@code consumer}, once the node has the memory for that. */

@@ -5,6 +5,7 @@ import io.rangeview.backup.format.ArchiveCursor;
 import io.rangeview.backup.format.RangeCut;
 import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.job.StandbyState;
+import io.rangeview.table.command.TableSeal;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursor of {@link Task.ArchiveRange}
  * @param cut of {@link Task.FindCut}
  * @param spanEnd of {@link Task.CheckImages}
+ * @param loadState of {@link Task.LoadReplica}
  */
 public record TaskResult(
         @Nullable RangeImage image,
@@ -30,7 +32,14 @@ public record TaskResult(
         Map<Integer, Long> valuesByRange,
         @Nullable ArchiveCursor cursor,
         @Nullable RangeCut cut,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SpanEnd spanEnd) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SpanEnd spanEnd,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LoadState loadState) {
+    /**
+     * @param isNew whether this task has stored the rows
+     * @param seal null only if the replica has got the sealed rows from a snapshot
+     */
+    public record LoadState(
+            boolean isSealed, boolean isNew, @Nullable TableSeal seal) {}
     /** The cursor after a {@link Task.ArchiveSpan}, and what the prefix of that adds to each table's digest. Neither is valid after a gap. */
     public record SpanEnd(StandbyState.Cursor cursor, Map<Integer, Long> tableDigestDeltas, boolean followsGap) {}
 
@@ -46,18 +55,22 @@ public record TaskResult(
             long byteCount,
             long rowCount,
             Map<Integer, Long> valuesByRange) {
-        this(image, ranges, byteCount, rowCount, valuesByRange, null, null, null);
+        this(image, ranges, byteCount, rowCount, valuesByRange, null, null, null, null);
     }
 
     static TaskResult fromCursor(ArchiveCursor cursor, long byteCount, long rowCount) {
-        return new TaskResult(null, List.of(), byteCount, rowCount, Map.of(), cursor, null, null);
+        return new TaskResult(null, List.of(), byteCount, rowCount, Map.of(), cursor, null, null, null);
+    }
+
+    static TaskResult fromLoadState(LoadState loadState) {
+        return new TaskResult(null, List.of(), 0, 0, Map.of(), null, null, null, loadState);
     }
 
     static TaskResult fromCut(RangeCut cut) {
-        return new TaskResult(null, List.of(), 0, 0, Map.of(), null, cut, null);
+        return new TaskResult(null, List.of(), 0, 0, Map.of(), null, cut, null, null);
     }
 
     static TaskResult fromSpanEnd(SpanEnd spanEnd) {
-        return new TaskResult(null, List.of(), 0, 0, Map.of(), null, null, spanEnd);
+        return new TaskResult(null, List.of(), 0, 0, Map.of(), null, null, spanEnd, null);
     }
 }

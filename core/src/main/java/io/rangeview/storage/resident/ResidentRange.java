@@ -1,5 +1,6 @@
 package io.rangeview.storage.resident;
 
+import io.rangeview.storage.BulkWriter;
 import io.rangeview.storage.ForwardingRangeStore;
 import io.rangeview.storage.IncomingFiles;
 import io.rangeview.storage.RangeBounds;
@@ -29,6 +30,11 @@ final class ResidentRange extends ForwardingRangeStore {
     @Override
     public StoreSnapshot openCachingSnapshot() {
         return store.openSnapshot(bounds, true);
+    }
+
+    @Override
+    public BulkWriter openBulkWriter(long precedingFlushNumber) {
+        return store.openBulkWriter(bounds, precedingFlushNumber);
     }
 
     @Override

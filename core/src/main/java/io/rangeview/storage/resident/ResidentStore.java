@@ -151,7 +151,7 @@ public final class ResidentStore implements Stores, AutoCloseable {
 
     @Override
     public BulkWriter openBulkWriter(long precedingFlushNumber) {
-        return tier.openBulkWriter(RangeBounds.ALL_TOKENS, new BulkTarget(precedingFlushNumber));
+        return openBulkWriter(RangeBounds.ALL_TOKENS, precedingFlushNumber);
     }
 
     @Override
@@ -324,6 +324,10 @@ public final class ResidentStore implements Stores, AutoCloseable {
 
         memory.compressor().close();
         tier.close();
+    }
+
+    BulkWriter openBulkWriter(RangeBounds range, long precedingFlushNumber) {
+        return tier.openBulkWriter(range, new BulkTarget(precedingFlushNumber));
     }
 
     ResidentMemory getMemory() {

@@ -268,6 +268,10 @@ public final class BatchApplier {
                 outcome = new RowRestorer(state, buffer, recorder).restoreRows(restore);
                 writeApplier.markMerged();
             }
+            case Command.SealTables seal -> {
+                outcome = new RowRestorer(state, buffer, recorder).sealTables(seal);
+                writeApplier.markMerged();
+            }
             case Command.ApplyImages images -> {
                 if (!writeApplier.isRetry(images.id())) {
                     outcome = new StandbyApplier(state, buffer, recorder).applyImages(images);
@@ -323,7 +327,8 @@ public final class BatchApplier {
             return;
         }
         for (int tableId : oldSchema.listBaseTableIds()) {
-            if (!InternalTables.isStored(tableId, schema) && state.getTableDigest(tableId) != 0) {
+            if (!InternalTables.isStored(tableId, schema)
+                    && (state.getTableDigest(tableId) != 0 || state.isUnsealed(tableId))) {
                 RowStorage.deleteRows(state.getKeyspace().getRowKeys(tableId), buffer.getWrites());
             }
         }

@@ -5,13 +5,16 @@ import io.rangeview.request.RequestException;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.StagedTables;
+import io.rangeview.schema.Table;
 import io.rangeview.table.changelog.WriteOutcome;
 import io.rangeview.table.command.Command;
 import io.rangeview.table.command.RestoredRows;
+import io.rangeview.table.command.TableSeal;
 import io.rangeview.table.edit.PartitionEditor;
 import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.edit.RowBuffer;
 import io.rangeview.table.entry.BaseTable;
+import io.rangeview.table.load.StoredLoads;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.PartitionHeader;
@@ -70,6 +73,46 @@ public final class RowRestorer {
                     deletes);
         }
         return new WriteOutcome(command.id(), null);
+    }
+
+    /**
+     * Makes the rows of a bulk load count, once. An archive would lack them, so an archived range refuses that.
+     *
+     * @throws MissingLoadException if this replica has not stored them
+     */
+    WriteOutcome sealTables(Command.SealTables command) {
+        TableSeal seal = command.seal();
+        List<Integer> tableIds = seal.listTableIds();
+        if (tableIds.stream().allMatch(state::isSealed)) {
+            return new WriteOutcome(command.id(), null);
+        }
+        if (state.getSchema().isArchived() || !tableIds.stream().allMatch(state::isUnsealed)) {
+            return new WriteOutcome(command.id(), RequestException.createStaleSchema(tableIds.getFirst()));
+        }
+        StoredLoads.checkSeal(buffer.getStore(), state.getKeyspace(), seal);
+        state.addSeal(seal);
+        return new WriteOutcome(command.id(), null);
+    }
+
+    /** Returns a row of a backup under the id of its staged table. */
+    public static RowMutation moveRow(RowMutation row, int tableId) {
+        byte[] key = RowKeys.replaceTableId(row.key(), tableId);
+        byte[] record = RowKeys.isPartitionHeaderKey(key)
+                ? moveHeader(PartitionHeader.decode(row.record()), tableId).encode()
+                : row.record();
+        return new RowMutation(key, record, row.largeValues(), List.of());
+    }
+
+    /** Returns whether the backup was taken before a sweep of {@code table}, or one of {@code deletes}, had reached {@code row}. */
+    public static boolean needsEdit(Table table, RowMutation row, List<PendingDelete.Remainder> deletes) {
+        if (RowKeys.isPartitionHeaderKey(row.key())) {
+            return false;
+        }
+        return (!deletes.isEmpty()
+                        && deletes.stream().anyMatch(delete -> delete.keys().contains(row.key())))
+                || (table.countDroppedColumns() > 0
+                        && BaseRow.decode(row.record()).cells().stream()
+                                .anyMatch(cell -> table.findColumn(cell.columnId()) == null));
     }
 
     /** Returns whether {@code keys} ascend within an interval that has no record. One seek then replaces a read of each. */

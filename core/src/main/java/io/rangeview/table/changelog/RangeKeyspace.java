@@ -43,7 +43,10 @@ public record RangeKeyspace(RangeLayout layout, int range) {
         /** From feature version 7: the candidates for a missed update among the trimmed entries that no majority had verified. */
         TRIMMED_CANDIDATES,
         /** From feature version 8: the digests of the token slices of large tables, at an earlier index. */
-        SLICE_DIGESTS
+        SLICE_DIGESTS,
+
+        /** From feature version 8: the bulk loads that this replica has started or finished. */
+        BULK_LOADS
     }
 
     public RangeBounds getBounds() {

@@ -81,6 +81,9 @@ public sealed interface Command {
     /** It is encoded as a {@link Write} of kind {@link WriteKind#STANDBY_IMAGES}. */
     record ApplyImages(long leaderTimeMicros, WriteId id, StandbyImages images) implements Command {}
 
+    /** It is encoded as a {@link Write} of kind {@link WriteKind#SEAL}. */
+    record SealTables(long leaderTimeMicros, WriteId id, TableSeal seal) implements Command {}
+
     /** States that every part of the batch that was logged at {@code batchIndex} is applied. */
     record FinishBatch(long leaderTimeMicros, long batchIndex) implements Command {}
 
@@ -239,6 +242,7 @@ public sealed interface Command {
         WriteKind kind = WriteKind.readFrom(reader);
         return switch (kind) {
             case RESTORE -> new Restore(leaderTimeMicros, id, RestoredRows.readFrom(reader));
+            case SEAL -> new SealTables(leaderTimeMicros, id, TableSeal.readFrom(reader));
             case STANDBY_IMAGES -> new ApplyImages(leaderTimeMicros, id, StandbyImages.readFrom(reader));
             case PREPARE, TRANSACTION_STEP ->
                 new Transaction(

@@ -21,11 +21,9 @@ public record RestoredRows(int stagedTableId, List<RowMutation> rows, byte[] pen
     /** Creates an entry's content with only those of {@code pendingDeletes} that cover one of {@code rows}. */
     public static RestoredRows createWithCoveringDeletes(
             int stagedTableId, List<RowMutation> rows, byte[] pendingDeletes) {
-        List<PendingDelete.Remainder> deletes = new RestoredRows(stagedTableId, rows, pendingDeletes)
-                .decodePendingDeletes().stream()
-                        .filter(delete ->
-                                rows.stream().anyMatch(row -> delete.keys().contains(row.key())))
-                        .toList();
+        List<PendingDelete.Remainder> deletes = decodePendingDeletes(pendingDeletes).stream()
+                .filter(delete -> rows.stream().anyMatch(row -> delete.keys().contains(row.key())))
+                .toList();
         return new RestoredRows(
                 stagedTableId,
                 rows,
@@ -58,6 +56,10 @@ public record RestoredRows(int stagedTableId, List<RowMutation> rows, byte[] pen
     }
 
     public List<PendingDelete.Remainder> decodePendingDeletes() {
+        return decodePendingDeletes(pendingDeletes);
+    }
+
+    public static List<PendingDelete.Remainder> decodePendingDeletes(byte[] pendingDeletes) {
         return new ByteReader(pendingDeletes).readList(PendingDelete.Remainder::readFrom);
     }
 }

@@ -6,6 +6,7 @@ import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.ChangeStreams;
 import io.rangeview.schema.Column;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.StagedTables;
 import io.rangeview.schema.Table;
 import io.rangeview.table.aggregate.AggregateFunction;
 import io.rangeview.table.image.ImageLog;
@@ -171,6 +172,12 @@ public final class RangeSchema {
         }
         BaseTable table = findBaseTable(tableId);
         return table == null ? List.of() : table.getViews();
+    }
+
+    /** Returns whether the table is one of the {@link StagedTables}. */
+    public boolean isStaged(int tableId) {
+        BaseTable table = findBaseTable(tableId);
+        return table != null && StagedTables.isStaged(table.getTable());
     }
 
     /** Returns the ids of all tables that the base store holds, {@link InternalTables} included, in ascending order. */

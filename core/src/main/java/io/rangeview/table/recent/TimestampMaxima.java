@@ -34,6 +34,11 @@ public final class TimestampMaxima implements Encodable {
         }
     }
 
+    public void addMaxima(TimestampMaxima other, long nowMicros) {
+        sharedMicros = Math.max(sharedMicros, other.sharedMicros);
+        other.futureMicrosByKey.forEach((key, micros) -> addTimestamp(key, micros, nowMicros));
+    }
+
     public long getMaxMicros(long key) {
         return maxFutureMicros > sharedMicros
                 ? Math.max(sharedMicros, futureMicrosByKey.getOrDefault(key, 0L))

@@ -31,6 +31,7 @@ import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.entry.SchemaCache;
 import io.rangeview.table.read.DeletedSpans;
 import io.rangeview.table.row.DriftException;
+import io.rangeview.table.row.MissingLoadException;
 import io.rangeview.table.state.PendingDeleteTracker;
 import io.rangeview.table.state.PendingWork;
 import io.rangeview.table.state.RangeState;
@@ -93,6 +94,8 @@ public final class BaseReplica {
     private boolean hasSkippedCleanup;
     private boolean hasSkippedDeleteStep;
     private volatile long failedIndex;
+    private volatile boolean lacksSealedRows;
+    private @Nullable ReplicaLoads loads;
 
     /** The last {@link MissedUpdates} candidate that the store may hold. */
     private volatile long lastCandidateIndex;
@@ -241,6 +244,13 @@ public final class BaseReplica {
         return pendingDeletes;
     }
 
+    public ReplicaLoads getLoads() {
+        if (loads == null) {
+            loads = new ReplicaLoads(environment, this, state);
+        }
+        return loads;
+    }
+
     public SurvivorCheck getSurvivorCheck() {
         return survivorCheck;
     }
@@ -275,7 +285,9 @@ public final class BaseReplica {
 
     /** Stops serving because the stored rows are wrong, and starts to replace them from another replica. */
     public void reportDrift(String cause) {
-        if (!isClosed) {
+        if (!isClosed && lacksSealedRows) {
+            member.handleMissingLoad(cause);
+        } else if (!isClosed) {
             member.handleDrift(cause);
         }
     }
@@ -696,6 +708,7 @@ public final class BaseReplica {
             return batch;
         } catch (DriftException | DecodingException failure) {
             failedIndex = state.getPosition().index() + 1;
+            lacksSealedRows = failure instanceof MissingLoadException;
             throw failure;
         }
     }

@@ -18,6 +18,7 @@ import io.rangeview.table.drift.ApplyFailures;
 import io.rangeview.table.drift.DriftMarks;
 import io.rangeview.table.drift.StaleCheckpoint;
 import io.rangeview.table.image.ImageLog;
+import io.rangeview.table.load.StoredLoads;
 import io.rangeview.table.row.DriftException;
 import io.rangeview.table.state.DigestRebuilder;
 import io.rangeview.table.state.RangeState;
@@ -38,6 +39,9 @@ record RangeLoader(Store store, RaftLog raftLog, RangeKeyspace keyspace, RangePl
     StoredRange loadRange() {
         boolean hasPendingDriftReport = DriftReporter.hasPendingReport(store, keyspace);
         StoredRange stored = loadCurrentEpoch();
+        if (stored.state() != null) {
+            StoredLoads.deleteDroppedLoads(store, keyspace, stored.state().getSchema());
+        }
         return hasPendingDriftReport ? stored.withPendingDriftReport() : stored;
     }
 

@@ -332,6 +332,15 @@ public final class RangeMember implements StateMachine {
         startRestoring(driftedReplica.getPosition(), null, true);
     }
 
+    /** Replaces the rows without a report of drift. If no replica has the sealed rows, {@link ApplyFailures} makes all skip the seal. */
+    void handleMissingLoad(String cause) {
+        LOGGER.info("Range {}: this replica needs a full snapshot, because {}", keyspace.range(), cause);
+        BaseReplica closingReplica = requireNonNull(replica);
+        applyFailures.recordFailure(getNodeId(), closingReplica.getFailedIndex());
+        handleSnapshotRequired(closingReplica.getFailedIndex());
+        fallbackPosition = closingReplica.getPosition();
+    }
+
     /** Has the range's view rows rebuilt, unless this is its sole replica, which has no better source. */
     void requestViewRebuild() {
         if (getReplicaIds().size() > 1) {

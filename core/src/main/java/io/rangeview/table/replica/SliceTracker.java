@@ -154,7 +154,10 @@ final class SliceTracker {
 
     private void sampleSizes() {
         removeDroppedTables();
-        List<Integer> tableIds = replica.getSchema().listSchemaTableIds();
+        // A seal adds rows without deltas.
+        List<Integer> tableIds = replica.getSchema().listSchemaTableIds().stream()
+                .filter(tableId -> !replica.getSchema().isStaged(tableId))
+                .toList();
         int sliceBytes = environment.faults().getChunkSize(SliceSizing.SLICE_BYTES);
         runTask(
                 () -> {

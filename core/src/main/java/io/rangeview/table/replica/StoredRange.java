@@ -99,6 +99,8 @@ record StoredRange(
 
     /** Adds the record that keeps the range from serving until a snapshot is installed. */
     void writeRestoreMarker(RangeKeyspace keyspace, WriteSet writes) {
+        // No check covers unsealed rows.
+        writes.delete(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.BULK_LOADS));
         ByteWriter writer = new ByteWriter().writeVarLong(epoch);
         Memberships.writePosition(position, writer);
         writes.put(Family.STATE, keyspace.getStateKey(RangeKeyspace.StateRecord.RESTORE_MARKER), writer.toByteArray());

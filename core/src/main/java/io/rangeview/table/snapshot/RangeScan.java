@@ -61,7 +61,7 @@ public final class RangeScan implements AutoCloseable {
     private RangeScan(StoreSnapshot snapshot, RangeState state) {
         this.snapshot = snapshot;
         this.state = state;
-        this.remainingTableIds = new ArrayDeque<>(state.getSchema().listBaseTableIds());
+        this.remainingTableIds = new ArrayDeque<>(state.listDigestedTableIds());
         this.uncheckedImages = scanImages(0);
         this.deferredCells = new LargeCellCheck(snapshot);
     }
@@ -189,7 +189,7 @@ public final class RangeScan implements AutoCloseable {
     /** Starts again at the first row, and omits {@code omittedTableIds}. No table may be partly scanned. */
     void rewind(Set<Integer> omittedTableIds) {
         remainingTableIds.clear();
-        remainingTableIds.addAll(state.getSchema().listBaseTableIds());
+        remainingTableIds.addAll(state.listDigestedTableIds());
         remainingTableIds.removeAll(omittedTableIds);
     }
 

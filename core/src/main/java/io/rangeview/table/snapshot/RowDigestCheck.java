@@ -21,7 +21,7 @@ public final class RowDigestCheck {
     public RowDigestCheck(StoreReader store, RangeState state) {
         this.store = store;
         this.state = state;
-        this.remainingTableIds = new ArrayDeque<>(state.getSchema().listBaseTableIds());
+        this.remainingTableIds = new ArrayDeque<>(state.listDigestedTableIds());
     }
 
     /**

@@ -136,6 +136,7 @@ public final class SnapshotChunker {
 
     private static boolean isContinuable(RangeScan scan, @Nullable SnapshotBase base) {
         return base != null
+                && base.index() >= scan.getState().getLastSealIndex()
                 && base.highWaterMark() <= scan.getState().getPosition().index()
                 && Objects.equals(scan.getChangeLog().findChain(base.index()), base.chain());
     }

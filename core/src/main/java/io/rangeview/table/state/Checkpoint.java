@@ -30,7 +30,9 @@ record Checkpoint(
         byte[] intents,
         List<DeferredColumnDrops.Drop> deferredDrops,
         List<DeferredTruncations.Truncation> deferredTruncations,
-        @Nullable Long entryTimestampMicros)
+        @Nullable Long entryTimestampMicros,
+        List<Integer> sealedTableIds,
+        @Nullable Long lastSealIndex)
         implements ProtobufMessage {
     /** The entry format that was current when the encoding of a part last changed. A new part needs no new version. */
     static final int VERSION = 6;

@@ -27,7 +27,7 @@ import java.util.List;
 public record DigestRebuilder(Store store, RangeState state) {
     /** The caller then stores a checkpoint. */
     public void rebuildDigests() {
-        for (int tableId : state.getSchema().listBaseTableIds()) {
+        for (int tableId : state.listDigestedTableIds()) {
             state.setTableDigest(tableId, hashUsableRecords(tableId));
             if (InternalTables.isPartialTable(tableId)) {
                 state.restartAggregateSweep(InternalTables.getOwnerId(tableId));

@@ -24,6 +24,7 @@ import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.changelog.RecentWrite;
 import io.rangeview.table.changelog.RowChange;
 import io.rangeview.table.changelog.WriteId;
+import io.rangeview.table.command.TableSeal;
 import io.rangeview.table.edit.PendingDelete;
 import io.rangeview.table.entry.BaseTable;
 import io.rangeview.table.entry.EntryFormat;
@@ -39,6 +40,7 @@ import io.rangeview.table.transaction.IntentTable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,10 @@ public final class RangeState {
     /** As {@link #mayHaveUnfinishedWork()}. */
     private boolean mayHaveUnfinishedWork = true;
 
+    /** The staged tables whose seal was applied, in ascending order. */
+    private volatile List<Integer> sealedTableIds = List.of();
+
+    private long lastSealIndex;
     private volatile RangeSchema schema = new RangeSchema(Schema.EMPTY);
 
     /** Creates the state of a range without rows at {@code position}. */
@@ -146,6 +152,8 @@ public final class RangeState {
         state.chain = checkpoint.chain();
         state.leaderTimeMicros = checkpoint.leaderTimeMicros();
         state.entryTimestampMicros = Objects.requireNonNullElse(checkpoint.entryTimestampMicros(), 0L);
+        state.sealedTableIds = checkpoint.sealedTableIds();
+        state.lastSealIndex = Objects.requireNonNullElse(checkpoint.lastSealIndex(), 0L);
         state.changeLogBytes = checkpoint.changeLogBytes();
         state.checkpointChangeLogBytes = checkpoint.changeLogBytes();
         state.tableDigests.readDigests(new ByteReader(checkpoint.tableDigests()));
@@ -184,7 +192,9 @@ public final class RangeState {
                 intents.encodeState(),
                 deferredDrops.listDrops(),
                 deferredTruncations.listTruncations(),
-                entryTimestampMicros == 0 ? null : entryTimestampMicros);
+                entryTimestampMicros == 0 ? null : entryTimestampMicros,
+                sealedTableIds,
+                lastSealIndex == 0 ? null : lastSealIndex);
         return checkpoint.encodeCheckpoint();
     }
 
@@ -299,6 +309,47 @@ public final class RangeState {
                 .sum();
     }
 
+    /** Returns whether the table is staged, and its seal was applied. Any thread may call this. */
+    public boolean isSealed(int tableId) {
+        return sealedTableIds.contains(tableId);
+    }
+
+    /**
+     * Returns whether the table, or the owner of an expiry index, is staged and has no row that counts. The store may hold rows of a bulk load
+     * for it, which no reader may use.
+     */
+    public boolean isUnsealed(int tableId) {
+        int ownerId = InternalTables.getOwnerId(tableId);
+        return schema.isStaged(ownerId) && !isSealed(ownerId) && getTableDigest(ownerId) == 0;
+    }
+
+    /** Returns the {@link RangeSchema#listBaseTableIds} whose stored rows must match their digests. */
+    public List<Integer> listDigestedTableIds() {
+        return schema.listBaseTableIds().stream()
+                .filter(tableId -> !isUnsealed(tableId))
+                .toList();
+    }
+
+    /** Returns the index of the last seal with rows, or 0. The change log does not name those rows. */
+    public long getLastSealIndex() {
+        return lastSealIndex;
+    }
+
+    /** Makes the rows of {@code seal} count, as of the current entry. All its tables must be {@linkplain #isUnsealed unsealed}. */
+    public void addSeal(TableSeal seal) {
+        for (TableSeal.SealedTable table : seal.tables()) {
+            setTableDigest(table.tableId(), table.digest());
+            setTableDigest(InternalTables.getExpiryIndexId(table.tableId()), table.expiryDigest());
+            table.largeColumnIds().forEach(columnId -> addLargeColumn(table.tableId(), columnId));
+        }
+        rowBounds.addBounds(seal.rowBounds(), leaderTimeMicros);
+        setNextExpirySeconds(Math.min(pendingWork.getNextExpirySeconds(), seal.firstExpirySeconds()));
+        sealedTableIds = Stream.concat(sealedTableIds.stream(), seal.listTableIds().stream())
+                .sorted()
+                .toList();
+        lastSealIndex = seal.rowCount() == 0 ? lastSealIndex : getEntryIndex();
+    }
+
     /** Returns the latest schema. Any thread may call this; a schema shows here before its effects reach the store. */
     public RangeSchema getSchema() {
         return schema;
@@ -407,6 +458,7 @@ public final class RangeState {
     public void setSchema(RangeSchema rangeSchema) {
         schema = rangeSchema;
         Schema newSchema = rangeSchema.getSchema();
+        sealedTableIds = sealedTableIds.stream().filter(rangeSchema::isStaged).toList();
         tableDigests.removeDroppedTables(newSchema);
         pendingWork.removeDroppedTables(newSchema);
         deferredTruncations.markMissingChanges(rangeSchema, intents, pendingWork);

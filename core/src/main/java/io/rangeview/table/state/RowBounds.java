@@ -79,7 +79,21 @@ public final class RowBounds implements Encodable {
             PartitionHeader.decode(record).tombstones().forEach(tombstone -> addStamp(tombstone.stamp(), nowMicros));
             return;
         }
-        BaseRow row = BaseRow.decode(record);
+        addRow(key, BaseRow.decode(record), nowMicros);
+    }
+
+    /** Adds the complete bounds that {@link #writeTo} has encoded. */
+    public synchronized void addBounds(byte[] encodedBounds, long nowMicros) {
+        RowBounds other = new RowBounds();
+        other.readBounds(new ByteReader(encodedBounds));
+        hugeRowTableIds.addAll(other.hugeRowTableIds);
+        maxTimestampsByWriter.addMaxima(other.maxTimestampsByWriter, nowMicros);
+        isChanged = true;
+        updateSummary();
+    }
+
+    /** As {@link #addRecord}, for a decoded row. */
+    public void addRow(byte[] key, BaseRow row, long nowMicros) {
         addRowSize(key, row);
         addStamp(row.liveness(), nowMicros);
         addStamp(row.deletion(), nowMicros);

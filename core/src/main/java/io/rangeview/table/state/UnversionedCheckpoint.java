@@ -74,6 +74,8 @@ final class UnversionedCheckpoint {
                 new IntentTable().encodeState(),
                 List.of(),
                 List.of(),
+                null,
+                List.of(),
                 null);
     }
 }
