@@ -8,6 +8,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
@@ -49,6 +50,7 @@ final class BlockSizer {
     private final long[] keyBytesByExponent = new long[Integer.SIZE];
 
     private int appliedKeyBytes = SHORT_KEY_BYTES;
+    private boolean isPartitioned = true;
     private int flushCount;
 
     BlockSizer(RocksDB database, ColumnFamilyHandle family, long defaultBlockBytes) {
@@ -78,18 +80,26 @@ final class BlockSizer {
         }
     }
 
-    /** Call this before each flush, and before the first compaction. */
-    void updateOptions() throws RocksDBException {
+    /**
+     * Call this before each flush, and before the first compaction.
+     *
+     * @param allowsWholeIndexes whether the {@link IndexBudget} has room. The indexes of long keys are always partitioned
+     */
+    void updateOptions(boolean allowsWholeIndexes) throws RocksDBException {
         if (++flushCount % FLUSHES_PER_MEASUREMENT == 0 && appliedKeyBytes > SHORT_KEY_BYTES) {
             measureFiles();
         }
         int keyBytes = computeKeyBytes();
-        if (keyBytes != appliedKeyBytes) {
+        boolean needsPartitions = !allowsWholeIndexes || keyBytes > SHORT_KEY_BYTES;
+        if (keyBytes != appliedKeyBytes || needsPartitions != isPartitioned) {
+            IndexType indexType = needsPartitions ? IndexType.kTwoLevelIndexSearch : IndexType.kBinarySearch;
             database.setOptions(
                     family,
                     createTableOptions(
                             "block_size=" + Math.max(defaultBlockBytes, (long) KEYS_PER_DATA_BLOCK * keyBytes)
-                                    + ";metadata_block_size=" + KEYS_PER_INDEX_BLOCK * keyBytes));
+                                    + ";metadata_block_size=" + KEYS_PER_INDEX_BLOCK * keyBytes
+                                    + ";index_type=" + indexType + ";partition_filters=" + needsPartitions));
+            isPartitioned = needsPartitions;
             appliedKeyBytes = keyBytes;
         }
     }

@@ -80,6 +80,7 @@ public final class RocksOptions implements AutoCloseable {
     private final long bufferBytes;
     private final int maxOpenFiles;
     private @Nullable CompactionSpace compactionSpace;
+    private @Nullable IndexBudget indexBudget;
     private boolean isSalvaging;
     private long reserveBufferBytes;
 
@@ -112,6 +113,17 @@ public final class RocksOptions implements AutoCloseable {
     public RocksOptions setCompactionSpace(CompactionSpace space) {
         compactionSpace = space;
         return this;
+    }
+
+    /** Lets the files of {@link Family#ROWS} have whole indexes and filters within {@code budget}, unless the role is {@link Role#VIEW}. */
+    public RocksOptions setIndexBudget(IndexBudget budget) {
+        indexBudget = role == Role.BASE ? budget : null;
+        return this;
+    }
+
+    @Nullable
+    IndexBudget getIndexBudget() {
+        return indexBudget;
     }
 
     /** Bases the disk reserve on the node's whole buffer. A store that gets a part of each buffer has table files of the same size, and so compactions too. */
@@ -291,6 +303,8 @@ public final class RocksOptions implements AutoCloseable {
     }
 
     private void tuneRows(Options options, BlockBasedTableConfig table) {
+        // The cache could evict a whole filter, and each miss would then read all of it.
+        table.setCacheIndexAndFilterBlocks(indexBudget == null);
         switch (role) {
             case BASE -> BaseTuning.tuneRows(options, table, bufferBytes, nativeObjects);
             case VIEW -> ViewTuning.tuneRows(options, table, bufferBytes, nativeObjects);

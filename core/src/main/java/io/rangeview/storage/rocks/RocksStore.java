@@ -359,6 +359,9 @@ public final class RocksStore implements StoreReader, AutoCloseable {
             families.forEach(ColumnFamilyHandle::close);
             database.close();
             options.getCompactionSpace().setPendingBytes(this, 0);
+            if (options.getIndexBudget() != null) {
+                options.getIndexBudget().setUsedBytes(this, 0);
+            }
             closeOptions();
         } finally {
             usageLock.unlockWrite(stamp);
@@ -463,8 +466,15 @@ public final class RocksStore implements StoreReader, AutoCloseable {
     }
 
     private void updateBlockSizes() throws RocksDBException {
-        for (BlockSizer sizer : blockSizers) {
-            sizer.updateOptions();
+        IndexBudget budget = options.getIndexBudget();
+        if (budget != null) {
+            budget.setUsedBytes(
+                    this, database.getLongProperty(getHandle(Family.ROWS), "rocksdb.estimate-table-readers-mem"));
+        }
+        for (Family family : Family.values()) {
+            blockSizers
+                    .get(family.ordinal())
+                    .updateOptions(family == Family.ROWS && budget != null && budget.hasRoom());
         }
     }
 

@@ -16,6 +16,7 @@ import io.rangeview.storage.range.RangeOptions;
 import io.rangeview.storage.range.StoreRouter;
 import io.rangeview.storage.rocks.CompactionSpace;
 import io.rangeview.storage.rocks.FlushPacer;
+import io.rangeview.storage.rocks.IndexBudget;
 import io.rangeview.storage.rocks.RocksLibrary;
 import io.rangeview.storage.rocks.RocksOptions;
 import io.rangeview.storage.rocks.RocksStore;
@@ -40,6 +41,9 @@ public final class RocksTiers implements AutoCloseable {
     /** The page cache also holds data blocks, so indexes and filters may take almost all of the block cache. */
     private static final double INDEX_CACHE_FRACTION = 0.95;
 
+    /** A node that restarts with less memory holds the whole indexes of its files until those are compacted. */
+    private static final long MAX_WHOLE_INDEX_BYTES = 64 << 20;
+
     /** Limits the number of range stores, so that the files of a full checkpoint are worth their syncs. */
     private static final long MIN_CHECKPOINT_BYTES_PER_RANGE = 2 << 20;
 
@@ -54,6 +58,7 @@ public final class RocksTiers implements AutoCloseable {
     private final Cache cache;
     private final FlushPacer pacer;
     private final CompactionSpace compactionSpace;
+    private final IndexBudget indexBudget;
     private final ExecutorService readThreads = ReadThreads.createExecutor("tier-read-");
     private final IdleScheduling idleCompaction = new IdleScheduling(RocksOptions.COMPACTION_THREAD_NAME);
     private final RocksTier baseTier;
@@ -77,6 +82,7 @@ public final class RocksTiers implements AutoCloseable {
         this.pacer = new FlushPacer();
         this.tablets = new TabletTiers(pacer::waitForExtentWrite);
         this.compactionSpace = new CompactionSpace();
+        this.indexBudget = new IndexBudget(Math.min(blockCacheBytes / 2, MAX_WHOLE_INDEX_BYTES));
         updateCompactionSpace();
         RocksTier openedTier = null;
         try {
@@ -198,6 +204,10 @@ public final class RocksTiers implements AutoCloseable {
 
     private BlobStore openBlobStore(Path directory, RocksOptions options, BlobOptions blobOptions) {
         return new BlobStore(
-                new RocksStore(directory, options.setCompactionSpace(compactionSpace)), pacer, blobOptions, disk);
+                new RocksStore(
+                        directory, options.setCompactionSpace(compactionSpace).setIndexBudget(indexBudget)),
+                pacer,
+                blobOptions,
+                disk);
     }
 }
