@@ -48,6 +48,8 @@ public final class ReadThrottle {
     private static final int MIN_RUNNING_READS = 16;
 
     private static final int MIN_RUNNING_SCANS_BESIDE_WRITES = 2;
+    private static final int QUEUEING_READ_COUNT = 4;
+
     /** More unfinished short reads than this keep the workers busy. */
     private static final int BACKLOG_READ_COUNT = 64;
     /** Every worker may build a result of this size. */
@@ -435,6 +437,11 @@ public final class ReadThrottle {
     /** As {@link #createRead}, for a read that queues with the scans. */
     public Read createScanRead(long deadlineNanos, Consumer<Reply> refusalCallback) {
         return new Read(scanQueue, NO_HASH, true, false, deadlineNanos, refusalCallback);
+    }
+
+    /** Returns whether so many short reads are unfinished that equal ones should share a scan. */
+    public boolean isQueueing() {
+        return shortQueue.countUnfinishedReads() >= QUEUEING_READ_COUNT;
     }
 
     /** See {@link CostScheduler#isLimitingReads}. */

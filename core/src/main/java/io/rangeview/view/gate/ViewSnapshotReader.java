@@ -56,6 +56,8 @@ final class ViewSnapshotReader {
     private final ViewReplicaControl control;
     private final RetainedSnapshots retainedSnapshots;
     private final MemoryAccount cutMemory;
+    private final SharedReads sharedReads = new SharedReads((requirement, runStarter, deadlineNanos, callback) ->
+            submitScan(requirement, runStarter, null, deadlineNanos, callback));
     private final Map<Integer, Long> unprovenExpiryNanosByViewId = new ConcurrentHashMap<>();
 
     /**
@@ -102,6 +104,19 @@ final class ViewSnapshotReader {
             @Nullable WatchedRead watchedRead,
             long deadlineNanos,
             Consumer<Outcome> callback) {
+        if (watchedRead == null && !requirement.request().retention().isUnconditional() && readThrottle.isQueueing()) {
+            sharedReads.startRead(requirement, deadlineNanos, callback);
+        } else {
+            submitScan(requirement, () -> requirement, watchedRead, deadlineNanos, callback);
+        }
+    }
+
+    private void submitScan(
+            ProofRequirement requirement,
+            Supplier<ProofRequirement> runStarter,
+            @Nullable WatchedRead watchedRead,
+            long deadlineNanos,
+            Consumer<Outcome> callback) {
         boolean startsCut = requirement.request().retention() == SnapshotRetention.CUT_START;
         boolean fillsCache = shouldFillCache(requirement);
         submitRead(
@@ -111,7 +126,7 @@ final class ViewSnapshotReader {
                 fillsCache && !startsCut,
                 read -> startsCut
                         ? openCut(requirement, fillsCache)
-                        : openAndReadSnapshot(requirement, watchedRead, fillsCache, read),
+                        : openAndReadSnapshot(runStarter.get(), watchedRead, fillsCache, read),
                 callback);
     }
 
