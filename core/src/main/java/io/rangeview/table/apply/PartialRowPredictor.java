@@ -44,7 +44,6 @@ final class PartialRowPredictor {
         this.keyspace = keyspace;
     }
 
-    /** A key may occur more than once. */
     List<byte[]> getKeys() {
         return partialKeys;
     }
@@ -81,7 +80,7 @@ final class PartialRowPredictor {
         if (operation instanceof RowOperation.Timestamped timestamped) {
             return addOperation(command, table, timestamped.operation(), rowKey, record);
         }
-        if (changedRowKeys.stream().anyMatch(key -> Arrays.equals(key, rowKey))) {
+        if (containsKey(changedRowKeys, rowKey)) {
             return false; // The record is outdated.
         }
         if (changesNoPartialRow(table, operation, record)) {
@@ -173,11 +172,23 @@ final class PartialRowPredictor {
                 return false;
             }
             for (int index = 0; index < seconds.size(); index++) {
-                partialKeys.add(
-                        PartialRows.encodeBaseKey(keyPrefix, groupKey, seconds.getLong(index), keyspace.range()));
+                byte[] key = PartialRows.encodeBaseKey(keyPrefix, groupKey, seconds.getLong(index), keyspace.range());
+                // The writes of a hot group share its keys, and so do not reach the limit.
+                if (!containsKey(partialKeys, key)) {
+                    partialKeys.add(key);
+                }
             }
         }
         return true;
+    }
+
+    private static boolean containsKey(List<byte[]> keys, byte[] key) {
+        for (int index = 0; index < keys.size(); index++) {
+            if (Arrays.equals(keys.get(index), key)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static List<List<byte[]>> appendValues(List<List<byte[]>> prefixes, List<byte[]> values) {
