@@ -346,6 +346,13 @@ public final class ClusterDatabase implements Database {
     }
 
     @Override
+    public CompletableFuture<Void> waitForPartitionChange(Table view, ReadRequest request, SubscriptionCursor cursor) {
+        return getMetadata().features().activeVersion() < FeatureVersions.DATA_PATH
+                ? CompletableFuture.completedFuture(null)
+                : readRouter.getSubscriptionReader().waitForChange(view, request, cursor);
+    }
+
+    @Override
     public CompletableFuture<PartitionChanges> readPartitionChanges(
             Table view, ReadRequest request, @Nullable SubscriptionCursor cursor) {
         if (getMetadata().features().activeVersion() < FeatureVersions.DATA_PATH) {
@@ -354,7 +361,21 @@ public final class ClusterDatabase implements Database {
                     "A subscription needs feature version " + FeatureVersions.DATA_PATH
                             + "; run 'rangeview upgrade --finalize'"));
         }
-        return readRouter.getSubscriptionReader().readChanges(view, request, cursor);
+        Table baseTable =
+                getMetadata().schema().findTable(requireNonNull(view.view()).baseTableId());
+        if (baseTable == null) {
+            return CompletableFuture.failedFuture(RequestException.createStaleSchema(view.id()));
+        }
+        return readRouter
+                .getSubscriptionReader()
+                .readChanges(baseTable, view, request, cursor)
+                .thenApply(changes -> {
+                    counters.increment(Counters.Counter.SUBSCRIPTION_QUERIES);
+                    if (cursor != null && changes.isReset()) {
+                        counters.increment(Counters.Counter.SUBSCRIPTION_RESETS);
+                    }
+                    return changes;
+                });
     }
 
     @Override

@@ -185,11 +185,19 @@ public interface Database {
     CompletableFuture<ReadResult> readChanges(ChangeRequest request);
 
     /**
-     * Continues a subscription to one partition of {@code view}, or starts it without a {@code cursor}. If that is at its end, it first waits up to 1 s for
-     * a change. A failure of the cursor's replica can add a second request timeout. It needs feature version 8.
+     * Completes once {@link #readPartitionChanges} with these arguments may find a change, or after 1 s. The caller may cancel it.
      *
-     * @param view has no {@linkplain io.rangeview.table.row.ViewFunction#needsKeySuffix key suffix}
-     * @param request has the keys of all rows of the partition, and selects no value that can be a base reference
+     * @param cursor is at its end
+     */
+    default CompletableFuture<Void> waitForPartitionChange(Table view, ReadRequest request, SubscriptionCursor cursor) {
+        throw new UnsupportedOperationException("this database has no subscriptions");
+    }
+
+    /**
+     * Continues a subscription to one partition of {@code view}, or starts it without a {@code cursor}. A failure of the cursor's replica can add a
+     * second request timeout. It needs feature version 8.
+     *
+     * @param request has the keys of all rows of the partition
      */
     default CompletableFuture<PartitionChanges> readPartitionChanges(
             Table view, ReadRequest request, @Nullable SubscriptionCursor cursor) {

@@ -78,7 +78,9 @@ final class ReadRouter {
                 firstShard.runtime(),
                 layout,
                 this::startRead,
-                request -> readWhenSynchronized(request, MAX_CLOCK_POLL_COUNT, CompletableFuture::completedFuture));
+                request -> readWhenSynchronized(request, MAX_CLOCK_POLL_COUNT, CompletableFuture::completedFuture),
+                this::createResolver,
+                memory.getAccount(MemoryUse.BUCKET_RESULTS));
     }
 
     SubscriptionReader getSubscriptionReader() {
@@ -261,16 +263,20 @@ final class ReadRouter {
         if (baseTable == null) {
             return CompletableFuture.failedFuture(RequestException.createStaleSchema(table.id()));
         }
-        ShardCoordinator coordinator = coordinatorsByRange.apply(range);
+        return createResolver(baseTable, request).readRows();
+    }
+
+    private ReferenceResolver createResolver(Table baseTable, ReadRequest request) {
+        ShardCoordinator coordinator = coordinatorsByRange.apply(
+                layout.getRange(RowKeys.getToken(request.keys().start())));
         return new ReferenceResolver(
-                        coordinator.getEnvironment().runtime().loop(),
-                        coordinator.getSelector()::chooseNode,
-                        this::startRead,
-                        referenceMemory,
-                        layout,
-                        baseTable,
-                        request)
-                .readRows();
+                coordinator.getEnvironment().runtime().loop(),
+                coordinator.getSelector()::chooseNode,
+                this::startRead,
+                referenceMemory,
+                layout,
+                baseTable,
+                request);
     }
 
     private ReadResult addLaterRanges(ReadResult result, ReadRequest read, KeyRange requestedKeys) {

@@ -52,6 +52,8 @@ public enum MemoryUse {
     KEY_CHANGE_LISTS(Group.READS, Scope.NODE, Reaction.WAIT, 0, 15),
     /** The changed keys and the future expiries of the view partitions that have subscribers. */
     PARTITION_WATCHES(Group.READS, Scope.NODE, Reaction.EVICT, 0, 15),
+    /** The subscription queries that wait for a change. */
+    WAITING_SUBSCRIPTIONS(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 15),
     MEDIUM_RESULTS(Group.READS, Scope.NODE, Reaction.REFUSE, 4, 45),
     /** Large rows while functions are applied to them. */
     DECODED_REPLIES(Group.READS, Scope.NODE, Reaction.REFUSE, 0, 45),

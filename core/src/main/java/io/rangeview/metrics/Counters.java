@@ -49,6 +49,10 @@ public final class Counters {
         CHANGE_STREAM_EVICTED_BYTES,
         /** The current size of this node's image logs. Unlike the others, it also falls. */
         CHANGE_STREAM_BYTES,
+        /** Queries of subscriptions that this node has answered. */
+        SUBSCRIPTION_QUERIES,
+        /** Those with a cursor that have had to start again. */
+        SUBSCRIPTION_RESETS,
         /** Messages to other nodes. All that one turn of an event loop sends to a node share a socket write. */
         SENT_MESSAGES,
         OVERLOADED_REQUESTS,

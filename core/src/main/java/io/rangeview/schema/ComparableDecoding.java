@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The inverse of {@link ComparableEncoding}. Values that compare equal have one encoding, so the result is one <em>canonical</em> value among them: a decimal has no
- * trailing zeros, and a tuple or user type no trailing null fields.
+ * trailing zeros in its fraction, and a tuple or user type no trailing null fields.
  */
 public final class ComparableDecoding {
     private static final int ZERO_DECIMAL_TAG = 1;
+
+    /** An integral decimal with more trailing zeros has a negative scale instead. */
+    private static final int MAX_WRITTEN_ZERO_COUNT = 64;
 
     private ComparableDecoding() {}
 
@@ -25,8 +28,13 @@ public final class ComparableDecoding {
      * @throws DecodingException unless {@code suffix} has exactly those
      */
     public static List<byte @Nullable []> decodeClustering(List<Column> columns, byte[] suffix) {
+        return decodeClustering(columns, 0, suffix);
+    }
+
+    /** As {@link #decodeClustering(List, byte[])}. Unless {@code baseKeySize} is 0, a partition prefix follows, whose exact values it appends. */
+    public static List<byte @Nullable []> decodeClustering(List<Column> columns, int baseKeySize, byte[] suffix) {
         byte[] invertedSuffix = invertBytes(suffix);
-        List<byte @Nullable []> values = new ArrayList<>(columns.size());
+        List<byte @Nullable []> values = new ArrayList<>(columns.size() + baseKeySize);
         int offset = 0;
         for (Column column : columns) {
             ByteReader reader =
@@ -35,8 +43,13 @@ public final class ComparableDecoding {
             values.add(isNull ? null : readValue(column.type(), column.keyEncoding(), reader));
             offset = reader.getPosition();
         }
-        if (offset != suffix.length) {
-            throw new DecodingException("a row key has " + (suffix.length - offset) + " bytes after its clustering");
+        ByteReader reader = new ByteReader(suffix, offset, suffix.length - offset);
+        if (baseKeySize > 0) {
+            reader.skip(RowKeys.TOKEN_PREFIX_BYTES);
+            values.addAll(Tokens.deserializePartitionKey(reader.readRaw(reader.readVarInt()), baseKeySize));
+        }
+        if (reader.hasRemaining()) {
+            throw new DecodingException("a row key has " + reader.getRemaining() + " bytes after its clustering");
         }
         return values;
     }
@@ -163,6 +176,10 @@ public final class ComparableDecoding {
         }
         // A value near the lowest scale needs some of its trailing zeros.
         long scale = digits.length() - exponent;
+        if (scale < 0 && scale >= -MAX_WRITTEN_ZERO_COUNT) {
+            digits.repeat('0', (int) -scale);
+            scale = 0;
+        }
         digits.repeat('0', Math.clamp(Integer.MIN_VALUE - scale, 0, 1 << 20));
         BigDecimal magnitude = new BigDecimal(
                 new BigInteger(digits.toString()), Math.clamp(scale, Integer.MIN_VALUE, Integer.MAX_VALUE));

@@ -1,9 +1,11 @@
 package io.rangeview.schema;
 
+import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -33,6 +35,20 @@ public final class Tokens {
             writer.writeRaw(value).writeByte(0);
         }
         return writer.toByteArray();
+    }
+
+    /** The inverse of {@link #serializePartitionKey}, for a key of {@code valueCount} values. */
+    public static List<byte[]> deserializePartitionKey(byte[] serializedKey, int valueCount) {
+        if (valueCount == 1) {
+            return List.of(serializedKey);
+        }
+        ByteReader reader = new ByteReader(serializedKey);
+        List<byte[]> values = new ArrayList<>(valueCount);
+        while (values.size() < valueCount) {
+            values.add(reader.readRaw(reader.readByte() << Byte.SIZE | reader.readByte()));
+            reader.skip(1);
+        }
+        return values;
     }
 
     public static long computeToken(byte[] serializedPartitionKey) {

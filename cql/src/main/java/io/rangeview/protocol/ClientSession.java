@@ -305,13 +305,49 @@ final class ClientSession {
                         policy.mayBeAcknowledged(),
                         trace == null ? statement : () -> trace.runStatement(statement)));
         outcome.whenComplete((result, failure) -> {
-            if (loop.inEventLoop()) {
+            if (result instanceof QueryResult.Deferred(CompletableFuture<?> signal)) {
+                Runnable starter = () -> dispatchStatement(
+                        header, request, pacing, policy, arrivalClient.afterWait(), System.nanoTime(), pauseMicros);
+                loop.execute(() -> deferRead(header, request, signal, starter));
+            } else if (loop.inEventLoop()) {
                 finishStatement(header, request, arrivalClient, arrivalNanos, trace, result, failure);
             } else {
                 loop.execute(
                         () -> finishStatement(header, request, arrivalClient, arrivalNanos, trace, result, failure));
             }
         });
+    }
+
+    /** Until {@code signal} completes, the read counts only in {@link MemoryUse#WAITING_SUBSCRIPTIONS}, and so delays no other request. */
+    private void deferRead(FrameHeader header, Message request, CompletableFuture<?> signal, Runnable starter) {
+        readWindow.removeRead(header.streamId());
+        Consumer<String> refuser = cause -> {
+            requests.finishRequest(request);
+            refuseStatement(header, cause);
+        };
+        MemoryAccount memory = server.database().getMemoryAccounts().getAccount(MemoryUse.WAITING_SUBSCRIPTIONS);
+        // The wait holds the decoded cursor beside the request.
+        long byteCount = 2L * PlanMemoryQueue.estimateBytes(request, header.bodyLength());
+        if (!memory.tryReserveBytes(byteCount)) {
+            signal.cancel(false);
+            refuser.accept("the node has no memory for a further waiting subscription");
+            return;
+        }
+        usage.removeRequest(header.bodyLength());
+        var _ = signal.whenCompleteAsync(
+                (_, _) -> {
+                    memory.releaseBytes(byteCount);
+                    String cause =
+                            channel.isActive() ? usage.tryAddRequest(header.bodyLength()) : "the connection is closed";
+                    if (cause == null) {
+                        readWindow.submitRead(
+                                header.streamId(), () -> lateResponseGuard.isAbandoned(header), starter, refuser);
+                    } else {
+                        requests.finishRequest(request);
+                        submitMessage(header, ErrorResponses.createOverloaded(cause));
+                    }
+                },
+                loop);
     }
 
     private void finishStatement(
@@ -342,8 +378,7 @@ final class ClientSession {
         } finally {
             usage.removeRequest(header.bodyLength());
         }
-        long waitNanos = result instanceof QueryResult.Rows rows ? rows.waitNanos() : 0;
-        server.statements().logRequest(request, client, System.nanoTime() - arrivalNanos - waitNanos, failure);
+        server.statements().logRequest(request, client, System.nanoTime() - arrivalNanos, failure);
     }
 
     private void writeOutcome(

@@ -79,6 +79,12 @@ final class ReadWindow {
         }
     }
 
+    /** Removes a read that has no result yet, and will be submitted again. */
+    void removeRead(int streamId) {
+        runningStreamIds.remove(streamId);
+        requestStart();
+    }
+
     /** Call this when responses have left the queue, or the channel has closed. */
     void requestStart() {
         if (!isStartQueued && !waitingReads.isEmpty()) {

@@ -75,6 +75,7 @@ final class ResponseWriter {
                 writeMessage(streamId, traceId, com.datastax.oss.protocol.internal.response.result.Void.INSTANCE);
             case QueryResult.Empty _ -> format.getEncoder().writeVoid(streamId, queue);
             case QueryResult.Rows rows -> writeRows(streamId, traceId, request, rows);
+            case QueryResult.Deferred _ -> throw new IllegalArgumentException("a deferred result has no response");
             case QueryResult.SetKeyspace use -> writeMessage(streamId, traceId, new SetKeyspace(use.keyspace()));
             case QueryResult.SchemaChange change ->
                 writeFrame(streamId, traceId, convertSchemaChange(change), change.warnings());

@@ -4,6 +4,8 @@ import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.CommandResult;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.coordinator.Database;
+import io.rangeview.coordinator.subscription.PartitionChanges;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import io.rangeview.flow.NodePhase;
 import io.rangeview.memory.MemoryAccounts;
 import io.rangeview.request.ConditionResult;
@@ -14,6 +16,7 @@ import io.rangeview.request.ReadResult;
 import io.rangeview.request.stream.ChangeRequest;
 import io.rangeview.runtime.netty.SystemClock;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -38,6 +41,9 @@ final class FakeDatabase {
             _ -> CompletableFuture.completedFuture(null);
     volatile Function<ReadRequest, CompletableFuture<ReadResult>> readHandler =
             _ -> CompletableFuture.completedFuture(new ReadResult(0, new byte[0], null, List.of()));
+    /** Ends the wait of all subscriptions. */
+    final CompletableFuture<Void> partitionChange = new CompletableFuture<>();
+
     volatile ConditionResult conditionResult = ConditionResult.APPLIED;
     /** Runs on each thread that reads a node's metadata. */
     volatile Runnable metadataReadListener = () -> {};
@@ -165,6 +171,19 @@ final class FakeDatabase {
         @Override
         public CompletableFuture<ReadResult> readChanges(ChangeRequest request) {
             throw new UnsupportedOperationException("this fake records no changes");
+        }
+
+        @Override
+        public CompletableFuture<Void> waitForPartitionChange(
+                Table view, ReadRequest request, SubscriptionCursor cursor) {
+            return partitionChange.copy();
+        }
+
+        @Override
+        public CompletableFuture<PartitionChanges> readPartitionChanges(
+                Table view, ReadRequest request, SubscriptionCursor cursor) {
+            return CompletableFuture.completedFuture(
+                    new PartitionChanges(false, List.of(), List.of(), cursor, List.of()));
         }
 
         @Override

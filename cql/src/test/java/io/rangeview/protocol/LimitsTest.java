@@ -20,6 +20,9 @@ import com.datastax.oss.protocol.internal.response.error.Unavailable;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.coordinator.subscription.SubscriptionCursor;
+import io.rangeview.memory.MemoryAccount;
+import io.rangeview.memory.MemoryUse;
 import io.rangeview.request.ReadResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -90,6 +93,50 @@ class LimitsTest {
         assertError(client.readFrame().message, ErrorCode.OVERLOADED, "limit of unfinished writes");
         assertThat(client.exchangeMessage(new Execute(readId, QueryOptions.DEFAULT)))
                 .isInstanceOf(Rows.class);
+    }
+
+    @Test
+    void waitingSubscriptionsCountOnlyInTheirMemoryAccount() throws IOException {
+        startServer(LONG_TIMEOUT, LONG_TIMEOUT);
+        RawClient client = connectClient();
+        Query subscription = createWaitingSubscription(client);
+        MemoryAccount memory = cluster.database.latestMemoryAccounts.getAccount(MemoryUse.WAITING_SUBSCRIPTIONS);
+        int queryCount = 200; // Twice the connection's limit.
+        for (int streamId = 1; streamId <= queryCount; streamId++) {
+            long oldBytes = memory.getUsedBytes();
+            client.sendRequest(streamId, subscription);
+            waitUntil("the query waits", () -> memory.getUsedBytes() > oldBytes);
+        }
+
+        assertThat(client.exchangeMessage(SELECT)).isInstanceOf(Rows.class);
+        waitUntil("no request is in flight", () -> server.getInFlightRequestCount() == 0);
+
+        cluster.database.partitionChange.complete(null);
+        int resultCount = 0;
+        for (int count = 0; count < queryCount; count++) {
+            resultCount += client.readFrame().message instanceof Rows ? 1 : 0;
+        }
+        assertThat(resultCount).isGreaterThanOrEqualTo(100);
+        assertThat(memory.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void refusesASubscriptionThatHasNoMemoryToWaitIn() throws IOException {
+        startServer(LONG_TIMEOUT, LONG_TIMEOUT);
+        RawClient client = connectClient();
+        Query subscription = createWaitingSubscription(client);
+        MemoryAccount memory = cluster.database.latestMemoryAccounts.getAccount(MemoryUse.WAITING_SUBSCRIPTIONS);
+        memory.addBytes(memory.getMaxBytes());
+
+        assertError(client.exchangeMessage(subscription), ErrorCode.OVERLOADED, "waiting subscription");
+    }
+
+    private static Query createWaitingSubscription(RawClient client) throws IOException {
+        assertThat(client.exchangeMessage(new Query("CREATE MATERIALIZED VIEW shop.by_name AS SELECT * FROM shop.items"
+                        + " WHERE name IS NOT NULL PRIMARY KEY (name, id, position)")))
+                .isInstanceOf(Result.class);
+        return new Query("SELECT * FROM changes(shop.by_name) WHERE name = 'a' AND cursor = '"
+                + new SubscriptionCursor(0, true, List.of()).formatText() + "'");
     }
 
     @Test

@@ -95,6 +95,11 @@ public final class ReferenceResolver {
         return readView(request.rowLimit());
     }
 
+    /** Performs only steps 1 and 2, for a {@code viewResult} without remaining keys that the caller has read. Any thread may call this. */
+    public CompletableFuture<@Nullable ReadResult> resolveResult(ReadResult viewResult) {
+        return handleViewResult(viewResult, request.rowLimit());
+    }
+
     private CompletableFuture<@Nullable ReadResult> readView(int viewRowLimit) {
         int viewRange = layout.getRange(RowKeys.getToken(request.keys().start()));
         ReadRequest viewRead = viewRowLimit == request.rowLimit()

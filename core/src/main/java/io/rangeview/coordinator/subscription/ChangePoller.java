@@ -33,9 +33,9 @@ final class ChangePoller {
     record Target(int range, WatchPosition position) {}
 
     /** The targets of one query share their {@code future}. */
-    private record Wait(Target target, long startNanos, CompletableFuture<Long> future) {
-        void finishWait(long nowNanos) {
-            future.complete(nowNanos - startNanos);
+    private record Wait(Target target, long startNanos, CompletableFuture<Void> future) {
+        void finishWait() {
+            future.complete(null);
         }
     }
 
@@ -44,9 +44,9 @@ final class ChangePoller {
         this.reader = reader;
     }
 
-    /** Completes with the elapsed nanoseconds once any of {@code targets} may have a change, or after 1 s. */
-    CompletableFuture<Long> waitForChange(List<Target> targets) {
-        CompletableFuture<Long> future = new CompletableFuture<>();
+    /** Completes once any of {@code targets} may have a change, or after 1 s. */
+    CompletableFuture<Void> waitForChange(List<Target> targets) {
+        CompletableFuture<Void> future = new CompletableFuture<>();
         runtime.loop().execute(() -> {
             long startNanos = runtime.getNowNanos();
             targets.forEach(target -> waits.add(new Wait(target, startNanos, future)));
@@ -68,7 +68,7 @@ final class ChangePoller {
         Map<Long, List<Wait>> waitsByNodeId = new LinkedHashMap<>();
         for (Wait wait : List.copyOf(waits)) {
             if (nowNanos - wait.startNanos() >= MAX_WAIT_NANOS) {
-                wait.finishWait(nowNanos);
+                wait.finishWait();
             } else if (!wait.future().isDone()) {
                 waitsByNodeId
                         .computeIfAbsent(wait.target().position().nodeId(), _ -> new ArrayList<>())
@@ -94,7 +94,7 @@ final class ChangePoller {
         polledNodeIds.remove(nodeId);
         if (result != null) {
             BitSet.valueOf(result.rows()).stream()
-                    .forEach(index -> nodeWaits.get(index).finishWait(runtime.getNowNanos()));
+                    .forEach(index -> nodeWaits.get(index).finishWait());
         }
     }
 }

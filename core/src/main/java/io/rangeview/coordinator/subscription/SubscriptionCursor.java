@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public record SubscriptionCursor(long selectionHash, boolean isAtEnd, List<WatchPosition> positions) {
     private static final int FORMAT = 0x51;
 
+    boolean matchesQuery(long querySelectionHash, int bucketCount) {
+        return selectionHash == querySelectionHash && positions.size() == bucketCount;
+    }
+
     public String formatText() {
         ByteWriter writer =
                 new ByteWriter().writeByte(FORMAT).writeLong(selectionHash).writeBoolean(isAtEnd);

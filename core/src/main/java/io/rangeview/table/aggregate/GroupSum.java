@@ -4,6 +4,8 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.request.RequestException;
 import io.rangeview.schema.Column;
+import io.rangeview.schema.ColumnKind;
+import io.rangeview.schema.ComparableDecoding;
 import io.rangeview.schema.KeyFormatter;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Table;
@@ -59,7 +61,8 @@ public final class GroupSum {
         if (!totals.isZero(Totals.EXCLUDED_COUNT_INDEX)) {
             throw createRefusal("has a row from before the view with a value beyond its limits: a value in the key has"
                     + " at most " + AggregateLimits.getMaxKeyValueBytes(view) + " bytes, and "
-                    + AggregateLimits.describeNumberLimits() + ". Correct or delete that value");
+                    + AggregateLimits.describeNumberLimits()
+                    + ". Find it among the base rows of that group, and correct or delete it");
         }
         if (totals.isZero(Totals.ROW_COUNT_INDEX)) {
             return false;
@@ -81,7 +84,11 @@ public final class GroupSum {
             return null;
         }
         if (column.isPrimaryKey()) {
-            return keyValues.get(keyColumns.indexOf(column));
+            // Each range keeps the first of the equal clustering values that it has seen.
+            byte[] value = keyValues.get(keyColumns.indexOf(column));
+            return column.kind() == ColumnKind.CLUSTERING && column.type().containsType(ScalarType.DECIMAL::equals)
+                    ? ComparableDecoding.toCanonicalValue(column, value)
+                    : value;
         }
         BigDecimal sum = totals.getSum(totalsIndexes[columnId - ViewAggregate.FIRST_COLUMN_ID]);
         if (column.type() == ScalarType.DECIMAL) {

@@ -152,6 +152,11 @@ public final class ReadThrottle {
             return readRows(snapshot, request, List.of(), false);
         }
 
+        /** Charges a record that the task has read from its snapshot itself. */
+        public void countRecord() {
+            meter.countRecord();
+        }
+
         /** As {@link #readRows}, but a scan avoids retaining its snapshot where it can end between two partitions. */
         public ReadResult readBaseRows(StoreReader snapshot, ReadRequest request) {
             return countResult(readRows(

@@ -8,10 +8,13 @@ import io.rangeview.request.SnapshotRetention;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
+import io.rangeview.table.row.Cell;
+import io.rangeview.table.row.CellSection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,31 @@ public final class ReferencingResult {
         ByteReader reader = new ByteReader(result.rows());
         while (reader.hasRemaining()) {
             rows.add(new ReferencingRow(baseTable, request, reader));
+        }
+    }
+
+    /** Returns the stored keys in the {@code rows} of a replica's result. */
+    public static List<byte[]> listKeys(byte[] rows) {
+        List<byte[]> keys = new ArrayList<>();
+        visitRecords(rows, (key, _) -> keys.add(key));
+        return keys;
+    }
+
+    /** Returns the size of all values that the {@code rows} of a replica's result reference, including unselected ones. */
+    public static long countReferencedBytes(byte[] rows) {
+        List<Cell> cells = new ArrayList<>();
+        visitRecords(rows, (_, record) -> cells.addAll(CellSection.read(new ByteReader(record))));
+        return cells.stream()
+                .filter(Cell::isBaseReference)
+                .mapToLong(Cell::getValueLength)
+                .sum();
+    }
+
+    private static void visitRecords(byte[] rows, BiConsumer<byte[], byte[]> visitor) {
+        ByteReader reader = new ByteReader(rows);
+        while (reader.hasRemaining()) {
+            visitor.accept(reader.readBytes(), reader.readBytes());
+            reader.readVarLong();
         }
     }
 

@@ -24,6 +24,13 @@ record ExpiryCollector(StoreReader snapshot, PartitionWatch watch, boolean hasPa
         return family == Family.ROWS ? new CollectingIterator(records) : records;
     }
 
+    /** Returns the first second after {@code afterSeconds} at which the current record of {@code rows} changes a result, or a lower one if it has none. */
+    static long findNextChangeSeconds(StoreIterator rows, boolean hasPartialRows, long afterSeconds, ByteSlice key) {
+        return hasPartialRows
+                ? PartialRows.getSeconds(rows.borrowKey(key))
+                : RowExpiry.findNextChangeSeconds(rows.borrowValue(), afterSeconds);
+    }
+
     private final class CollectingIterator implements StoreIterator {
         private final StoreIterator rows;
         private final ByteSlice currentKey = new ByteSlice();
@@ -37,9 +44,7 @@ record ExpiryCollector(StoreReader snapshot, PartitionWatch watch, boolean hasPa
             if (!rows.next()) {
                 return false;
             }
-            long seconds = hasPartialRows
-                    ? PartialRows.getSeconds(rows.borrowKey(currentKey))
-                    : RowExpiry.findNextChangeSeconds(rows.borrowValue(), readSeconds);
+            long seconds = findNextChangeSeconds(rows, hasPartialRows, readSeconds, currentKey);
             if (seconds > readSeconds) {
                 watch.addExpiry(new PartitionWatch.Expiry(watch.toSuffix(rows.getKey()), seconds));
             }

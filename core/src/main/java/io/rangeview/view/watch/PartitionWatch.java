@@ -12,16 +12,27 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The changed keys and the future expiries of one stored view partition, which all its subscribers share. A key has one entry, however often it
- * changes. What the watch drops for lack of memory makes it refuse positions. Keys are suffixes after {@link #getPrefix}. Thread-safe.
+ * changes. A change that the watch drops makes it refuse earlier positions. An expiry that it drops for lack of memory is found again by an
+ * {@link ExpirySearch}. Keys are suffixes after {@link #getPrefix}. Thread-safe.
  */
 final class PartitionWatch {
     static final int OVERHEAD_BYTES = 1024;
     private static final int ENTRY_OVERHEAD_BYTES = 160;
     private static final int ACCOUNT_SHARE_DIVISOR = 4;
+
+    /** So many expiries are kept even while the account {@link #isMemoryScarce}. */
+    private static final int MIN_EXPIRY_COUNT = 4;
+
+    /** A change, and a watch without reads, is kept for so many calls of {@link #advanceAge}. */
+    private static final int RETENTION_INTERVAL_COUNT = 15;
+
+    /** Bounds the time for which {@link #dropAgedChanges} holds the lock. */
+    private static final int MAX_DROPPED_COUNT = 2000;
 
     private final long id;
     private final byte[] prefix;
@@ -38,12 +49,22 @@ final class PartitionWatch {
     private volatile long @Nullable [] initialWriteNumbers;
     private long minSequence;
     private long agedSequence;
+
+    /** The sequence at the end of each recent interval. */
+    private final LongArrayQueue intervalSequences = new LongArrayQueue(-1L);
+
+    /** The lowest sequence that a read has needed in this interval, and in the previous one. */
+    private long minReadSequence;
+
+    private long previousMinReadSequence;
+    private int idleIntervalCount;
+    private @Nullable ExpirySearch search;
+    private boolean isSearchClaimed;
     private long firstDroppedSeconds = Long.MAX_VALUE;
     private long closeCount;
     private long maxProvenSeconds;
     private long changeBytes;
     private long expiryBytes;
-    private boolean isUsed = true;
     private boolean isClosed;
 
     /** The next second at which {@code key} changes without a write. */
@@ -51,6 +72,18 @@ final class PartitionWatch {
 
     /** @param sequence {@link Long#MAX_VALUE} while the write of {@code key} is unfinished */
     record Change(byte[] key, long sequence) {}
+
+    /** The stored keys from {@code startKey} on may have expiries after {@code afterSeconds} that the watch has dropped. */
+    record ExpirySearch(byte[] startKey, long afterSeconds) {}
+
+    /**
+     * @param sequence the number of a change that the next snapshot includes with all earlier ones
+     * @param search null, or one that the next snapshot can advance
+     */
+    record ReadStart(long sequence, @Nullable ExpirySearch search) {}
+
+    /** @param hasAllExpiries whether no expiry is due that is not yet a change */
+    record ChangeList(List<Change> changes, boolean hasAllExpiries) {}
 
     /**
      * The caller has reserved {@link #OVERHEAD_BYTES} and the length of {@code prefix}.
@@ -104,21 +137,37 @@ final class PartitionWatch {
     }
 
     /**
-     * Call it while the gate is open, before a snapshot opens.
+     * Call it while the gate is open, before a snapshot opens. It numbers only as many due expiries as the read can send, so that a mass expiry advances with
+     * the fastest subscriber, and displaces no change.
      *
      * @param hasBuildStartedSince tests a close count of the gate
-     * @return the number of a change that the snapshot includes with all earlier ones
+     * @param startSequence as in {@link #listChanges}, or {@link Long#MAX_VALUE} for a read without a position
      */
-    synchronized long prepareRead(long newCloseCount, LongPredicate hasBuildStartedSince, long lastSeconds) {
-        isUsed = true;
+    synchronized ReadStart prepareRead(
+            long newCloseCount,
+            LongPredicate hasBuildStartedSince,
+            long startSequence,
+            long lastSeconds,
+            int maxCount) {
+        idleIntervalCount = 0;
+        minReadSequence = Math.min(minReadSequence, startSequence);
         if (newCloseCount > closeCount) {
             if (hasBuildStartedSince.test(closeCount)) {
                 invalidatePositions();
             }
             closeCount = newCloseCount;
         }
-        addDueChanges(lastSeconds);
-        return sequence;
+        if (search == null && firstDroppedSeconds <= lastSeconds) {
+            search = new ExpirySearch(prefix, firstDroppedSeconds - 1);
+            firstDroppedSeconds = Long.MAX_VALUE;
+        }
+        if (hasDueExpiry(lastSeconds) && startSequence != Long.MAX_VALUE) {
+            int count = listNumberedChanges(startSequence, maxCount).size();
+            for (; count < maxCount && hasDueExpiry(lastSeconds); count++) {
+                addChange(expiries.getFirst().key());
+            }
+        }
+        return new ReadStart(sequence, search);
     }
 
     /** Returns the highest of all {@code provenSeconds} so far. It holds for each later snapshot, although a later status of the gate may give a lower one. */
@@ -127,28 +176,38 @@ final class PartitionWatch {
         return maxProvenSeconds;
     }
 
-    /**
-     * Returns the first {@code maxCount} changes after {@code startSequence}, including the expiries up to {@code lastSeconds}, or null if some are lost.
-     * Call it after the snapshot has opened.
-     */
-    synchronized @Nullable List<Change> listChanges(long startSequence, long lastSeconds, int maxCount) {
-        addDueChanges(lastSeconds);
+    /** Returns the first {@code maxCount} changes after {@code startSequence}, or null if some are lost. Call it after the snapshot has opened. */
+    synchronized @Nullable ChangeList listChanges(long startSequence, long lastSeconds, int maxCount) {
         if (isClosed || startSequence < minSequence) {
             return null;
         }
-        List<Change> changes = new ArrayList<>();
-        for (Map.Entry<Long, byte[]> entry :
-                keysBySequence.tailMap(startSequence, false).entrySet()) {
-            if (changes.size() == maxCount) {
-                return changes;
-            }
-            changes.add(new Change(entry.getValue(), entry.getKey()));
-        }
+        List<Change> changes = listNumberedChanges(startSequence, maxCount);
         pendingKeysByShard.values().stream()
                 .flatMap(List::stream)
                 .limit(maxCount - changes.size())
                 .forEach(key -> changes.add(new Change(key, Long.MAX_VALUE)));
-        return changes;
+        return new ChangeList(
+                changes, search == null && firstDroppedSeconds > lastSeconds && !hasDueExpiry(lastSeconds));
+    }
+
+    /** Returns whether the caller alone may now advance {@code expectedSearch}. It must then call {@link #releaseSearch}. */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized boolean tryClaimSearch(ExpirySearch expectedSearch) {
+        boolean isFree = search == expectedSearch && !isSearchClaimed;
+        isSearchClaimed |= isFree;
+        return isFree;
+    }
+
+    /** @param remainingSearch null after the partition's last key */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized void releaseSearch(ExpirySearch claimedSearch, @Nullable ExpirySearch remainingSearch) {
+        isSearchClaimed = false;
+        search = search == claimedSearch ? remainingSearch : search;
+    }
+
+    /** Makes each subscriber read {@code key} again. */
+    synchronized void addExpiredKey(byte[] key) {
+        addChange(key);
     }
 
     /** Only the earliest expiry of a key counts, because each subscriber then reads the key again and reports the next. */
@@ -160,41 +219,75 @@ final class PartitionWatch {
             return;
         }
         removeExpiry(expiry.key());
-        while (!tryReserveEntry(expiry.key(), expiryBytes)) {
+        while ((expiries.size() >= MIN_EXPIRY_COUNT && isMemoryScarce())
+                || !tryReserveEntry(expiry.key(), expiryBytes)) {
             if (expiries.isEmpty() || expiries.getLast().seconds() <= expiry.seconds()) {
                 firstDroppedSeconds = Math.min(firstDroppedSeconds, expiry.seconds());
                 return;
             }
             dropLastExpiry();
+            if (tryReserveEntry(expiry.key(), expiryBytes)) {
+                break;
+            }
         }
         expiryBytes += countEntryBytes(expiry.key());
         expiriesByKey.put(expiry.key(), expiry);
         expiries.add(expiry);
     }
 
-    /** Drops the changes that precede the previous call. Without a read since then, it closes the watch and returns false. */
-    synchronized boolean dropAgedChanges() {
-        if (!isUsed) {
+    /**
+     * Ends an interval. While memory is scarce, only the changes that recent reads have needed remain. After too many intervals without a read, it
+     * closes the watch and returns false.
+     */
+    synchronized boolean advanceAge() {
+        if (++idleIntervalCount > RETENTION_INTERVAL_COUNT) {
             isClosed = true;
             invalidatePositions();
             memory.releaseBytes(OVERHEAD_BYTES + (long) prefix.length);
             return false;
         }
-        while (!keysBySequence.isEmpty() && keysBySequence.firstKey() <= agedSequence) {
-            dropFirstChange();
+        intervalSequences.addLong(sequence);
+        if (intervalSequences.size() > RETENTION_INTERVAL_COUNT) {
+            agedSequence = Math.max(agedSequence, intervalSequences.pollLong());
         }
-        agedSequence = sequence;
-        isUsed = false;
+        if (isMemoryScarce()) {
+            agedSequence = Math.max(agedSequence, Math.min(minReadSequence, previousMinReadSequence));
+        }
+        previousMinReadSequence = minReadSequence;
+        minReadSequence = sequence;
         return true;
     }
 
-    private void addDueChanges(long lastSeconds) {
-        if (firstDroppedSeconds <= lastSeconds) {
-            invalidatePositions();
+    /** Drops some of the changes that {@link #advanceAge} has given up, and returns whether others remain. */
+    synchronized boolean dropAgedChanges() {
+        for (int count = 0; !keysBySequence.isEmpty() && keysBySequence.firstKey() <= agedSequence; count++) {
+            if (count == MAX_DROPPED_COUNT) {
+                return true;
+            }
+            dropFirstChange();
         }
-        while (!expiries.isEmpty() && expiries.getFirst().seconds() <= lastSeconds) {
-            addChange(expiries.getFirst().key());
+        return false;
+    }
+
+    /** The other half of the account is for new watches, and for changes that subscribers still need. */
+    private boolean isMemoryScarce() {
+        return memory.getUsedBytes() > memory.getLimitBytes() / 2;
+    }
+
+    private boolean hasDueExpiry(long lastSeconds) {
+        return !expiries.isEmpty() && expiries.getFirst().seconds() <= lastSeconds;
+    }
+
+    private List<Change> listNumberedChanges(long startSequence, int maxCount) {
+        List<Change> changes = new ArrayList<>();
+        for (Map.Entry<Long, byte[]> entry :
+                keysBySequence.tailMap(startSequence, false).entrySet()) {
+            if (changes.size() == maxCount) {
+                break;
+            }
+            changes.add(new Change(entry.getValue(), entry.getKey()));
         }
+        return changes;
     }
 
     private void addChange(byte[] key) {
@@ -260,6 +353,7 @@ final class PartitionWatch {
         expiries.clear();
         expiriesByKey.clear();
         firstDroppedSeconds = Long.MAX_VALUE;
+        search = null;
         maxProvenSeconds = 0;
         memory.releaseBytes(changeBytes + expiryBytes);
         changeBytes = 0;

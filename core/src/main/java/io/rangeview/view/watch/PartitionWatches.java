@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The watches of one node. Without any, a batch of view rows costs two counter updates. Thread-safe. */
 public final class PartitionWatches {
-    /** A change, and a watch without reads, is kept for one to two of these intervals. */
-    private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** It exceeds the wait of a query, so each active subscriber reads in each interval. */
+    private static final long AGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long DROP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** Gives each shard's write number a cache line of its own. */
     private static final int NUMBER_STRIDE = 16;
@@ -90,7 +92,7 @@ public final class PartitionWatches {
         watchesById.put(watch.getId(), watch);
         watch.setInitialWriteNumbers(
                 IntStream.range(0, shardCount).mapToLong(this::getWriteNumber).toArray());
-        runtime.loop().schedule(RETENTION_NANOS, () -> dropAgedChanges(runtime, watch));
+        runtime.loop().schedule(AGE_INTERVAL_NANOS, () -> advanceAge(runtime, watch));
         return watch;
     }
 
@@ -106,9 +108,16 @@ public final class PartitionWatches {
         return writeNumbers.get(shardIndex * NUMBER_STRIDE);
     }
 
-    private synchronized void dropAgedChanges(ShardRuntime runtime, PartitionWatch watch) {
+    private static void dropAgedChanges(ShardRuntime runtime, PartitionWatch watch) {
         if (watch.dropAgedChanges()) {
-            runtime.loop().schedule(RETENTION_NANOS, () -> dropAgedChanges(runtime, watch));
+            runtime.loop().schedule(DROP_DELAY_NANOS, () -> dropAgedChanges(runtime, watch));
+        }
+    }
+
+    private synchronized void advanceAge(ShardRuntime runtime, PartitionWatch watch) {
+        if (watch.advanceAge()) {
+            dropAgedChanges(runtime, watch);
+            runtime.loop().schedule(AGE_INTERVAL_NANOS, () -> advanceAge(runtime, watch));
             return;
         }
         watchesById.remove(watch.getId());

@@ -10,7 +10,8 @@
  * <ul>
  *   <li>A key is listed from before its store write, and gets its number after that write.
  *   <li>A query takes its next position before it opens the snapshot, and lists the keys afterwards.
- *   <li>A query that reads a key records the next second at which an expiry changes it. Each query first numbers the keys whose second has come.
+ *   <li>A query that reads a key records the next second at which an expiry changes it. Queries number the keys whose second has come, and
+ *       none ends before that. If the watch has dropped such seconds, they search the partition for them in steps, which all subscribers share.
  *   <li>A build of the view range, which alone changes visible rows outside the batches of the shards, invalidates all positions.
  * </ul>
  */

@@ -118,8 +118,9 @@ final class ClusterSimulation {
                 ? new ExpiryClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
         this.cutClient = workload == Workload.CUTS ? new CutClient(cluster, clients) : null;
-        this.totalsClients =
-                workload == Workload.TOTALS ? new TotalsClients(cluster, clients, scenario == Scenario.OVERRIDE) : null;
+        this.totalsClients = workload == Workload.TOTALS || workload == Workload.SUBSCRIPTIONS
+                ? new TotalsClients(cluster, clients, scenario == Scenario.OVERRIDE)
+                : null;
         this.counterClients = workload == Workload.COUNTERS
                 ? new CounterClients(cluster, clients, scenario == Scenario.OVERRIDE)
                 : null;
@@ -153,11 +154,6 @@ final class ClusterSimulation {
                         .sum(),
                 cluster.getHistories().stream().mapToLong(History::getReadCount).sum(),
                 clients.getFailureCount());
-    }
-
-    /** It requires {@link Workload#TOTALS}. */
-    void addSubscribers() {
-        totalsClients.addSubscribers();
     }
 
     SimulatedCluster getCluster() {
@@ -217,6 +213,9 @@ final class ClusterSimulation {
             operator.changeSchema(TotalsClients::addTables);
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             totalsClients.start();
+            if (workload == Workload.SUBSCRIPTIONS) {
+                totalsClients.addSubscribers();
+            }
         }
     }
 

@@ -148,12 +148,12 @@ final class ClusterSimulationTest {
     @ParameterizedTest
     @EnumSource(names = {"OPERATIONS", "CRASHES", "NETWORK", "TIMING", "DRIFT", "PEER_COPY"})
     void subscribersCountEachRowOnceAtEachEnd(Scenario scenario) {
-        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.TOTALS, scenario.ordinal());
-        simulation.addSubscribers();
+        ClusterSimulation simulation = new ClusterSimulation(scenario, Workload.SUBSCRIPTIONS, scenario.ordinal());
         simulation.run();
 
         assertThat(simulation.getCluster().getEventCounts())
-                .containsKeys("cargo_batch", "reset_subscription", "continued_subscription");
+                .containsKeys(
+                        "cargo_batch", "reset_subscription", "continued_subscription", "continued_row_subscription");
     }
 
     @ParameterizedTest

@@ -17,6 +17,8 @@ import io.rangeview.simulation.SimulatedClock;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.simulation.model.Cargo;
 import io.rangeview.simulation.model.CargoHistory;
+import io.rangeview.simulation.subscription.Subscriber;
+import io.rangeview.simulation.subscription.ViewKind;
 import io.rangeview.table.changelog.RangeKeyspace;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -44,6 +46,8 @@ final class TotalsClients {
 
     private static final int FILLER_DEPOT = DEPOT_COUNT;
 
+    private static final List<ViewKind> ROW_VIEW_KINDS = List.of(ViewKind.PLAIN, ViewKind.NULLABLE, ViewKind.BUCKETS);
+
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final Clients clients;
@@ -51,7 +55,7 @@ final class TotalsClients {
     private final SplittableRandom random;
     private final boolean mayLoseWrites;
     private final CargoHistory history = new CargoHistory();
-    private final List<TotalsSubscriber> subscribers = new ArrayList<>();
+    private final List<CargoSubscriber> subscribers = new ArrayList<>();
     private boolean isStopped;
 
     TotalsClients(SimulatedCluster cluster, Clients clients, boolean mayLoseWrites) {
@@ -78,9 +82,20 @@ final class TotalsClients {
         scheduleRequest();
     }
 
-    /** Adds two subscribers for each depot. They change the schedule, so a run must ask for them. */
+    /** Adds the views of {@link #ROW_VIEW_KINDS}, and for each depot a subscriber to each of them and to two aggregate views. */
     void addSubscribers() {
-        IntStream.range(0, 2 * DEPOT_COUNT).forEach(_ -> subscribers.add(new TotalsSubscriber()));
+        ROW_VIEW_KINDS.forEach(kind -> operator.changeSchema(schema -> createOrDropRowView(schema, kind)));
+        IntStream.range(0, (ROW_VIEW_KINDS.size() + 2) * DEPOT_COUNT)
+                .forEach(index -> subscribers.add(new CargoSubscriber(index % DEPOT_COUNT)));
+    }
+
+    private static Schema createOrDropRowView(Schema schema, ViewKind kind) {
+        Table view = schema.findTable(Cargo.KEYSPACE, kind.getViewName());
+        return view == null
+                ? kind.addView(schema)
+                : schema.withTables(schema.tables().stream()
+                        .filter(table -> !table.equals(view))
+                        .toList());
     }
 
     void stop() {
@@ -113,6 +128,10 @@ final class TotalsClients {
         }
         if (!subscribers.isEmpty()) {
             continueSubscription(machine, schema, random.nextInt(subscribers.size()));
+            if (random.nextInt(400) == 0) {
+                ViewKind kind = cluster.drawElement(ROW_VIEW_KINDS);
+                operator.changeSchema(oldSchema -> createOrDropRowView(oldSchema, kind));
+            }
         }
         int choice = random.nextInt(400);
         if (choice < 3) {
@@ -228,37 +247,39 @@ final class TotalsClients {
                 database -> usesCut ? readCut(database, request, keyRanges, 0) : database.read(request),
                 result -> {
                     if (!mayLoseWrites && !cluster.wasDamagedSince(startNanos)) {
-                        checkPage(view, request, selectedMask, result, startNanos, source);
+                        checkPage(view, request, selectedMask, Cargo.decodeGroups(view, result), startNanos, source);
                     }
                 },
                 failure -> isStalePlan(failure, schema, view));
     }
 
-    /** The last view is dropped and created again, and the subscriber keeps its cursor. */
+    /** Views are dropped and created again, and the subscriber keeps its cursor. */
     private void continueSubscription(Machine machine, Schema schema, int subscriberIndex) {
-        TotalsSubscriber subscriber = subscribers.get(subscriberIndex);
+        CargoSubscriber subscriber = subscribers.get(subscriberIndex);
+        int viewIndex = subscriberIndex / DEPOT_COUNT;
+        List<Table> totals = Cargo.listViews(schema);
+        Table view = viewIndex < ROW_VIEW_KINDS.size()
+                ? schema.findTable(Cargo.KEYSPACE, ROW_VIEW_KINDS.get(viewIndex).getViewName())
+                : viewIndex == ROW_VIEW_KINDS.size() ? totals.getFirst() : totals.getLast();
         long startNanos = simulator.getNowNanos();
-        if (!subscriber.tryStartQuery(startNanos)) {
+        if (view == null || !subscriber.tryStartQuery(startNanos)) {
             return;
         }
-        int depot = subscriberIndex / 2;
-        List<Table> views = Cargo.listViews(schema);
-        Table view = subscriberIndex % 2 == 0 ? views.getFirst() : views.getLast();
-        KeyRange keys = KeyRange.ofPrefix(RowKeys.encodeRowKey(view, List.of(Values.encodeInt(depot)), List.of()));
-        ReadRequest request =
-                Cargo.createRead(view, schema.version(), keys, false, random.nextInt(1, 8), random.nextBoolean());
+        int rowLimit = random.nextInt(1, view.isAggregateView() ? 8 : 40);
+        ReadRequest request = subscriber.createRead(view, schema.version(), rowLimit, random.nextBoolean());
         String source = (request.isSerial() ? "serial subscription to " : "subscription to ") + view.name();
         SubscriptionCursor cursor = subscriber.getCursor();
         clients.send(
                 machine,
                 view.id(),
                 source,
-                database -> database.readPartitionChanges(view, request, cursor),
+                database -> Subscriber.startQuery(database, view, request, cursor),
                 changes -> {
-                    ReadResult copy = subscriber.applyChanges(startNanos, changes);
+                    List<Cargo.Group> copy = subscriber.applyChanges(startNanos, view, changes);
                     if (copy != null && !mayLoseWrites && !cluster.wasDamagedSince(startNanos)) {
-                        checkPage(view, request, 1 << depot, copy, startNanos, source);
-                        cluster.countEvent(changes.isReset() ? "reset_subscription" : "continued_subscription");
+                        checkPage(view, request, 1 << subscriber.getDepot(), copy, startNanos, source);
+                        cluster.countEvent((changes.isReset() ? "reset_" : "continued_")
+                                + (view.isAggregateView() ? "subscription" : "row_subscription"));
                     }
                 },
                 failure -> isStalePlan(failure, schema, view));
@@ -278,13 +299,13 @@ final class TotalsClients {
     }
 
     private void checkPage(
-            Table view, ReadRequest request, int depotMask, ReadResult result, long startNanos, String source) {
+            Table view, ReadRequest request, int depotMask, List<Cargo.Group> groups, long startNanos, String source) {
         var page = new CargoHistory.Page(
                 startNanos - (request.isSerial() ? 0 : MAX_STALENESS_NANOS),
                 simulator.getNowNanos(),
                 TimeUnit.MICROSECONDS.toNanos(cluster.getClockFaults().getAllowedErrorMicros()),
                 (depot, status) -> (depotMask >> depot & 1) != 0 && Cargo.includesStatus(view, status));
-        String violation = history.findViolation(Cargo.decodeGroups(view, result), page);
+        String violation = history.findViolation(groups, page);
         if (violation != null) {
             throw new AssertionError("in the " + source + " at " + startNanos / 1e9 + " s, " + violation);
         }

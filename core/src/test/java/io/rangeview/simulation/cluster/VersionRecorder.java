@@ -22,6 +22,7 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedTransport;
 import io.rangeview.simulation.cluster.VersionRecording.MessageSample;
+import io.rangeview.simulation.subscription.Subscriber;
 import io.rangeview.transport.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,7 +110,7 @@ public final class VersionRecorder {
             for (int endCount = 0; endCount < 2; endCount += cursor.isAtEnd() ? 1 : 0) {
                 SubscriptionCursor startCursor = cursor;
                 cursor = cluster.waitFor(cluster.call(
-                                machine, node -> node.getDatabase().readPartitionChanges(view, request, startCursor)))
+                                machine, node -> Subscriber.startQuery(node.getDatabase(), view, request, startCursor)))
                         .cursor();
             }
         }

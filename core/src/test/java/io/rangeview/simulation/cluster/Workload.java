@@ -23,5 +23,7 @@ enum Workload {
     /** As {@link #SHIPMENTS}, and the {@link CutClient}. */
     CUTS,
     /** As {@link #SHIPMENTS}, and the {@link TotalsClients}. */
-    TOTALS
+    TOTALS,
+    /** As {@link #TOTALS}, with subscribers to each kind of view. */
+    SUBSCRIPTIONS
 }

@@ -103,7 +103,12 @@ public final class Cargo {
         return schema.findTable(KEYSPACE, TABLE_NAME);
     }
 
+    /** Returns the aggregate views. */
     public static List<Table> listViews(Schema schema) {
+        return listAllViews(schema).stream().filter(Table::isAggregateView).toList();
+    }
+
+    public static List<Table> listAllViews(Schema schema) {
         Table table = findTable(schema);
         return table == null ? List.of() : schema.getViewsOf(table.id());
     }

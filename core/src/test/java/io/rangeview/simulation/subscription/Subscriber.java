@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's copy of depot 0 in the first view of {@link Cargo}. A row has its clustering values, and then its regular ones. */
-final class Subscriber {
+public final class Subscriber {
     final Map<List<Long>, List<Long>> rowsByKey = new HashMap<>();
 
     @Nullable
@@ -38,11 +38,20 @@ final class Subscriber {
 
     CompletableFuture<PartitionChanges> startQuery(Database database, boolean isSerial) {
         Schema schema = database.getMetadata().schema();
-        Table view = Cargo.listViews(schema).getFirst();
+        Table view = Cargo.listAllViews(schema).getFirst();
         keyLength = view.clusteringKey().size();
         SubscriptionCursor parsedCursor =
                 cursor == null ? null : SubscriptionCursor.parseText(Values.encodeText(cursor.formatText()));
-        return database.readPartitionChanges(view, createRead(schema, rowLimit, isSerial), parsedCursor);
+        return startQuery(database, view, createRead(schema, rowLimit, isSerial), parsedCursor);
+    }
+
+    /** Waits and reads, as the query layer does. */
+    public static CompletableFuture<PartitionChanges> startQuery(
+            Database database, Table view, ReadRequest request, @Nullable SubscriptionCursor cursor) {
+        return cursor == null || !cursor.isAtEnd()
+                ? database.readPartitionChanges(view, request, cursor)
+                : database.waitForPartitionChange(view, request, cursor)
+                        .thenCompose(_ -> database.readPartitionChanges(view, request, cursor));
     }
 
     /** Returns whether {@code changes} reach the end. */
@@ -61,7 +70,7 @@ final class Subscriber {
     }
 
     static ReadRequest createRead(Schema schema, int rowLimit, boolean isSerial) {
-        Table view = Cargo.listViews(schema).getFirst();
+        Table view = Cargo.listAllViews(schema).getFirst();
         List<ReadRequest.Selector> selectors = Stream.concat(
                         view.clusteringKey().stream(),
                         view.getColumns().stream().filter(column -> !column.isPrimaryKey()))

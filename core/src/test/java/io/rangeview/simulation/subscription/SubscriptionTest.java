@@ -9,6 +9,7 @@ import io.rangeview.codec.FeatureVersions;
 import io.rangeview.coordinator.Database;
 import io.rangeview.coordinator.subscription.PartitionChanges;
 import io.rangeview.coordinator.subscription.SubscriptionCursor;
+import io.rangeview.memory.MemoryAccount;
 import io.rangeview.memory.MemoryUse;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadResult;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,6 +61,77 @@ class SubscriptionTest {
     @EnumSource
     void copyEqualsAReadAfterRandomWritesAndExpiries(ViewKind kind) {
         createView(kind);
+        compareAfterRandomWrites();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void copyEqualsAReadWhileWatchesAndBucketsLackMemory(ViewKind kind) {
+        createView(kind);
+        fillAccount(MemoryUse.PARTITION_WATCHES, 2);
+        fillAccount(MemoryUse.BUCKET_RESULTS, 0);
+        compareAfterRandomWrites();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PLAIN", "TOTALS"})
+    void followsMoreExpiriesThanItsWatchHoldsWithoutAReset(ViewKind kind) {
+        createView(kind);
+        fillAccount(MemoryUse.PARTITION_WATCHES, 2);
+        writeRows(
+                0,
+                IntStream.range(0, 900)
+                        .mapToObj(leg -> Cargo.createInsert(leg, 0, leg + 1, BigInteger.ONE, leg % 3 * 10))
+                        .toList());
+        Subscriber subscriber = new Subscriber(50);
+        followToEnd(subscriber);
+        assertThat(subscriber.rowsByKey).hasSize(900);
+
+        Set<Integer> rowCounts = new HashSet<>();
+        for (int count = 0; count < 100 && !rowCounts.contains(300); count++) {
+            followToEnd(subscriber);
+            rowCounts.add(subscriber.rowsByKey.size());
+        }
+
+        assertThat(rowCounts).containsExactlyInAnyOrder(900, 600, 300);
+        assertThat(subscriber.resetCount).isEqualTo(1);
+    }
+
+    /** A step examines 50,000 records. */
+    @Test
+    void eachQueryOfAScanOverHiddenRowsReturnsItsCursor() {
+        createView(ViewKind.WITHOUT_FEE);
+        for (int id = 0; id < 110; id++) {
+            writeRows(
+                    id,
+                    IntStream.range(0, 1000)
+                            .boxed()
+                            .flatMap(leg -> Stream.of(createInsert(leg, 1, 1), Cargo.createFeeUpdate(leg, 3600)))
+                            .toList());
+        }
+        writeRows(110, List.of(createInsert(0, 1, 1)));
+        Subscriber subscriber = new Subscriber(100);
+
+        assertThat(subscriber.applyChanges(runQuery(subscriber))).isFalse();
+        assertThat(subscriber.applyChanges(runQuery(subscriber))).isFalse();
+        assertThat(subscriber.rowsByKey).isEmpty();
+        assertThat(subscriber.applyChanges(runQuery(subscriber))).isTrue();
+        assertThat(subscriber.rowsByKey.values()).hasSize(1);
+    }
+
+    /** Leaves one part in {@code freeDivisor} of each node's account free, or nothing if that is 0. */
+    private void fillAccount(MemoryUse use, int freeDivisor) {
+        for (Machine machine : cluster.getMachines()) {
+            cluster.waitFor(cluster.call(machine, node -> {
+                MemoryAccount account = node.getDatabase().getMemoryAccounts().getAccount(use);
+                long maxBytes = account.getMaxBytes();
+                account.addBytes(freeDivisor == 0 ? maxBytes : maxBytes - maxBytes / freeDivisor);
+                return CompletableFuture.completedFuture(true);
+            }));
+        }
+    }
+
+    private void compareAfterRandomWrites() {
         List<Subscriber> subscribers = new ArrayList<>(List.of(new Subscriber(1000), new Subscriber(3)));
         int comparedRowCount = 0;
         for (int round = 0; round < 60; round++) {
@@ -420,7 +494,7 @@ class SubscriptionTest {
     }
 
     private Table getView() {
-        return Cargo.listViews(getSchema()).getFirst();
+        return Cargo.listAllViews(getSchema()).getFirst();
     }
 
     private Schema getSchema() {

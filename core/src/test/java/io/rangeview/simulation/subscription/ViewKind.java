@@ -18,10 +18,11 @@ import io.rangeview.schema.Table;
 import io.rangeview.schema.ViewDefinition;
 import io.rangeview.simulation.model.Cargo;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** Views of {@link Cargo} by depot. All but {@link #TOTALS} have the clustering {@code (status DESC, id, leg)}, and the values {@code fee, weight}. */
-enum ViewKind {
+public enum ViewKind {
     PLAIN,
     NULLABLE,
     BUCKETS,
@@ -29,7 +30,11 @@ enum ViewKind {
     WITHOUT_FEE,
     TOTALS;
 
-    Schema addView(Schema schema) {
+    public String getViewName() {
+        return "board_" + name().toLowerCase(Locale.ROOT);
+    }
+
+    public Schema addView(Schema schema) {
         int baseTableId = Cargo.findTable(schema).id();
         if (this == TOTALS) {
             return schema.withTable(Cargo.createView(schema.nextTableId(), baseTableId));
@@ -41,7 +46,7 @@ enum ViewKind {
         return schema.withTable(new Table(
                 schema.nextTableId(),
                 Cargo.KEYSPACE,
-                "board",
+                getViewName(),
                 List.of(new Column(DEPOT, "depot", ScalarType.INT, ColumnKind.PARTITION_KEY, false)),
                 List.of(
                         this == NULLABLE ? status.withKeyEncoding(KeyEncoding.NULLABLE) : status,

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin of the request that is being executed
  * @param address the IP address of the client, for the log
  * @param isConnected any thread may call it. A read stops once it is false; a write never does
+ * @param hasWaited whether the request has already had a {@link QueryResult.Deferred}
  */
 public record ClientState(
         @Nullable String keyspace,
@@ -26,10 +27,21 @@ public record ClientState(
         RequestOrigin origin,
         DriverTraits driverTraits,
         String address,
-        BooleanSupplier isConnected) {
+        BooleanSupplier isConnected,
+        boolean hasWaited) {
 
     public ClientState(@Nullable String keyspace, long writerId, @Nullable String roleName) {
-        this(keyspace, writerId, roleName, 0, false, RequestOrigin.UNKNOWN, DriverTraits.UNKNOWN, "-", () -> true);
+        this(
+                keyspace,
+                writerId,
+                roleName,
+                0,
+                false,
+                RequestOrigin.UNKNOWN,
+                DriverTraits.UNKNOWN,
+                "-",
+                () -> true,
+                false);
     }
 
     /** Returns the requirement that this client's role exists and has {@code grant}, or null unless it is a stored role. */
@@ -39,35 +51,86 @@ public record ClientState(
 
     public ClientState withKeyspace(String newKeyspace) {
         return new ClientState(
-                newKeyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, address, isConnected);
+                newKeyspace,
+                writerId,
+                roleName,
+                roleId,
+                isSuperuser,
+                origin,
+                driverTraits,
+                address,
+                isConnected,
+                hasWaited);
     }
 
     public ClientState withAddress(String newAddress) {
         return new ClientState(
-                keyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, newAddress, isConnected);
+                keyspace,
+                writerId,
+                roleName,
+                roleId,
+                isSuperuser,
+                origin,
+                driverTraits,
+                newAddress,
+                isConnected,
+                hasWaited);
     }
 
     public ClientState withRole(String newRoleName, long newRoleId) {
         return new ClientState(
-                keyspace, writerId, newRoleName, newRoleId, false, origin, driverTraits, address, isConnected);
+                keyspace,
+                writerId,
+                newRoleName,
+                newRoleId,
+                false,
+                origin,
+                driverTraits,
+                address,
+                isConnected,
+                hasWaited);
     }
 
     public ClientState withSuperuser(String superuserName) {
-        return new ClientState(keyspace, writerId, superuserName, 0, true, origin, driverTraits, address, isConnected);
+        return new ClientState(
+                keyspace, writerId, superuserName, 0, true, origin, driverTraits, address, isConnected, hasWaited);
     }
 
     public ClientState withOrigin(RequestOrigin newOrigin) {
         return new ClientState(
-                keyspace, writerId, roleName, roleId, isSuperuser, newOrigin, driverTraits, address, isConnected);
+                keyspace,
+                writerId,
+                roleName,
+                roleId,
+                isSuperuser,
+                newOrigin,
+                driverTraits,
+                address,
+                isConnected,
+                hasWaited);
     }
 
     public ClientState withConnection(BooleanSupplier newIsConnected) {
         return new ClientState(
-                keyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, address, newIsConnected);
+                keyspace,
+                writerId,
+                roleName,
+                roleId,
+                isSuperuser,
+                origin,
+                driverTraits,
+                address,
+                newIsConnected,
+                hasWaited);
     }
 
     public ClientState withDriverTraits(DriverTraits newTraits) {
         return new ClientState(
-                keyspace, writerId, roleName, roleId, isSuperuser, origin, newTraits, address, isConnected);
+                keyspace, writerId, roleName, roleId, isSuperuser, origin, newTraits, address, isConnected, hasWaited);
+    }
+
+    public ClientState afterWait() {
+        return new ClientState(
+                keyspace, writerId, roleName, roleId, isSuperuser, origin, driverTraits, address, isConnected, true);
     }
 }

@@ -1,6 +1,7 @@
 package io.rangeview.query.api;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a statement. */
@@ -22,25 +23,20 @@ public sealed interface QueryResult {
      *     client got by preparing, if the table was created again since
      * @param chunks concatenated, they hold a native protocol {@code [bytes]} for each row and column
      * @param pagingState null on the last page
-     * @param waitNanos for how long a subscription has waited for a change, which does not make it slow
      */
     record Rows(
             List<ColumnSpecification> columns,
             int rowCount,
             List<byte[]> chunks,
             byte @Nullable [] pagingState,
-            List<String> warnings,
-            long waitNanos)
-            implements QueryResult {
-        public Rows(
-                List<ColumnSpecification> columns,
-                int rowCount,
-                List<byte[]> chunks,
-                byte @Nullable [] pagingState,
-                List<String> warnings) {
-            this(columns, rowCount, chunks, pagingState, warnings, 0);
-        }
-    }
+            List<String> warnings)
+            implements QueryResult {}
+
+    /**
+     * The statement waits, and holds nothing meanwhile. Once {@code signal} completes, the caller executes it again with {@link ClientState#afterWait}.
+     * Only a subscription has this result.
+     */
+    record Deferred(CompletableFuture<?> signal) implements QueryResult {}
 
     /** The result of {@code USE}. The caller stores {@code keyspace} in the connection's {@link ClientState}. */
     record SetKeyspace(String keyspace) implements QueryResult {}

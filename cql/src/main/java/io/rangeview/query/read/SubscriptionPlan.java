@@ -1,10 +1,10 @@
 package io.rangeview.query.read;
 
 import static io.rangeview.query.api.QueryException.createInvalid;
-import static io.rangeview.query.api.QueryException.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
 import io.rangeview.codec.ByteWriter;
+import io.rangeview.coordinator.Database;
 import io.rangeview.coordinator.subscription.PartitionChanges;
 import io.rangeview.coordinator.subscription.SubscriptionCursor;
 import io.rangeview.query.api.ColumnSpecification;
@@ -28,11 +28,9 @@ import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
 import io.rangeview.schema.Values;
-import io.rangeview.schema.ViewDefinition;
 import io.rangeview.table.row.ViewFunction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +40,12 @@ public final class SubscriptionPlan implements Plan {
     private static final String CURSOR = "cursor";
     private static final String START_CURSOR = "snapshot";
     private static final int DEFAULT_ROW_LIMIT = 5000;
-    private static final Set<ScalarType> UNBOUNDED_TYPES =
-            Set.of(ScalarType.ASCII, ScalarType.BLOB, ScalarType.DECIMAL, ScalarType.TEXT, ScalarType.VARINT);
 
     private final Table view;
-    private final List<Column> valueColumns;
+
+    /** The view's columns for the base partition key if that ends the stored keys. Their exact bytes then tell rows apart. */
+    private final List<Column> suffixColumns;
+
     private final List<ReadRequest.Selector> selectors;
     private final KeyRestrictions keys;
     private final Term cursorTerm;
@@ -63,13 +62,20 @@ public final class SubscriptionPlan implements Plan {
         checkKeyRelations(keyRelations, view);
         TermCompiler compiler = new TermCompiler(schema, view);
         // A key loses the scale of its decimals, so such a column also has its exact value.
-        this.valueColumns = Stream.concat(
+        List<Column> valueColumns = Stream.concat(
                         view.clusteringKey().stream()
                                 .filter(column -> column.type().containsType(ScalarType.DECIMAL::equals)),
                         ChangesPlan.selectValueColumns(statement, compiler).stream())
                 .toList();
-        checkSupport(schema, view, valueColumns);
-        this.selectors = Stream.concat(view.clusteringKey().stream(), valueColumns.stream())
+        Table baseTable =
+                requireNonNull(schema.findTable(requireNonNull(view.view()).baseTableId()));
+        this.suffixColumns = ViewFunction.needsKeySuffix(baseTable, view)
+                ? baseTable.partitionKey().stream()
+                        .map(column -> requireNonNull(view.findColumn(column.id())))
+                        .toList()
+                : List.of();
+        this.selectors = Stream.of(view.clusteringKey(), suffixColumns, valueColumns)
+                .flatMap(List::stream)
                 .map(column -> new ReadRequest.Selector(column.id(), false))
                 .toList();
         this.keys = ReadRestrictions.compileRelations(
@@ -103,10 +109,19 @@ public final class SubscriptionPlan implements Plan {
                                 limit.evaluateLimit(execution.scope()), pageSize > 0 ? pageSize : DEFAULT_ROW_LIMIT),
                         execution.options().isSerial())
                 .withSuspectedPause(execution.client().origin().suspectedPauseMicros());
-        return execution
-                .database()
-                .readPartitionChanges(view, request, cursor)
-                .thenApply(changes -> createResult(partitionKey, changes));
+        Database database = execution.database();
+        if (cursor != null && cursor.isAtEnd() && !execution.client().hasWaited()) {
+            return CompletableFuture.completedFuture(
+                    new QueryResult.Deferred(database.waitForPartitionChange(view, request, cursor)));
+        }
+        return database.readPartitionChanges(view, request, cursor).thenApply(changes -> {
+            Runnable release = execution.resultMemory().countReply(changes.countBytes());
+            try {
+                return createResult(partitionKey, changes);
+            } finally {
+                release.run();
+            }
+        });
     }
 
     @Override
@@ -153,21 +168,6 @@ public final class SubscriptionPlan implements Plan {
                         + " restricts each partition key column by =, and has cursor = 'snapshot' or the cursor of an earlier result");
     }
 
-    private static void checkSupport(Schema schema, Table view, List<Column> valueColumns) {
-        ViewDefinition definition = requireNonNull(view.view());
-        if (ViewFunction.needsKeySuffix(requireNonNull(schema.findTable(definition.baseTableId())), view)) {
-            throw createUnsupported("a subscription to a view whose key has a partition key column of the base table"
-                    + " with a boolean, decimal, floating-point, varint, tuple or user type");
-        }
-        for (Column column : valueColumns) {
-            boolean mayBeLarge = !(column.type() instanceof ScalarType type) || UNBOUNDED_TYPES.contains(type);
-            if (definition.referencesLargeCells() && mayBeLarge && !column.isPrimaryKey()) {
-                throw createUnsupported("a subscription that selects " + column.name()
-                        + ", which can be large, from a view with large_cells = 'reference'");
-            }
-        }
-    }
-
     private static @Nullable SubscriptionCursor parseCursor(byte @Nullable [] text) {
         if (text == null || QueryOptions.isUnset(text)) {
             throw createInvalid(
@@ -191,13 +191,16 @@ public final class SubscriptionPlan implements Plan {
         if (changes.isReset()) {
             rows.add(new ResultRow("reset", List.of()));
         }
-        changes.deletedKeys().forEach(key -> rows.add(new ResultRow("delete", addPartitionKey(partitionKey, key))));
+        int clusteringSize = view.clusteringKey().size();
+        changes.deletedKeys().forEach(key -> rows.add(new ResultRow("delete", createValues(partitionKey, key))));
         for (List<byte @Nullable []> row : changes.upsertedRows()) {
-            List<byte @Nullable []> values = addPartitionKey(partitionKey, row);
-            for (int index = 0; index < view.clusteringKey().size(); index++) {
-                values.set(
-                        partitionKey.size() + index,
-                        ComparableDecoding.toCanonicalValue(view.clusteringKey().get(index), row.get(index)));
+            List<byte @Nullable []> values = createValues(partitionKey, row);
+            for (int index = 0; index < clusteringSize; index++) {
+                Column column = view.clusteringKey().get(index);
+                if (!suffixColumns.contains(column)) {
+                    values.set(
+                            partitionKey.size() + index, ComparableDecoding.toCanonicalValue(column, row.get(index)));
+                }
             }
             rows.add(new ResultRow("upsert", values));
         }
@@ -218,17 +221,18 @@ public final class SubscriptionPlan implements Plan {
             }
         }
         return new QueryResult.Rows(
-                resultColumns,
-                rows.size(),
-                List.of(output.finishArray()),
-                null,
-                changes.warnings(),
-                changes.waitNanos());
+                resultColumns, rows.size(), List.of(output.finishArray()), null, changes.warnings());
     }
 
-    private static List<byte @Nullable []> addPartitionKey(List<byte[]> partitionKey, List<byte @Nullable []> values) {
-        List<byte @Nullable []> row = new ArrayList<>(partitionKey);
-        row.addAll(values);
-        return row;
+    /** Returns the values of the {@code key_} and {@code new_} columns for {@code row}, which is ordered as {@link #selectors}, and may lack the last. */
+    private List<byte @Nullable []> createValues(List<byte[]> partitionKey, List<byte @Nullable []> row) {
+        int clusteringSize = view.clusteringKey().size();
+        List<byte @Nullable []> values = new ArrayList<>(partitionKey);
+        values.addAll(row.subList(0, clusteringSize));
+        for (int index = 0; index < suffixColumns.size(); index++) {
+            values.set(view.getPrimaryKey().indexOf(suffixColumns.get(index)), row.get(clusteringSize + index));
+        }
+        values.addAll(row.subList(clusteringSize + suffixColumns.size(), row.size()));
+        return values;
     }
 }
