@@ -19,6 +19,7 @@ import io.rangeview.bench.report.Statistics;
 import io.rangeview.bench.report.StatisticsWindow;
 import io.rangeview.bench.report.ThreadCpuMeter;
 import io.rangeview.bench.report.TimelineFile;
+import io.rangeview.bench.workload.DriverSubscriptions;
 import io.rangeview.bench.workload.NiloWorkload;
 import io.rangeview.bench.workload.RecordFile;
 import io.rangeview.bench.workload.Retries;
@@ -147,9 +148,15 @@ public final class Benchmark {
             if (!measurements.isEmpty() && warmUp.compareTo(MAX_WARM_UP_AFTER_RATE_CHANGE) > 0) {
                 warmUp = MAX_WARM_UP_AFTER_RATE_CHANGE;
             }
+            int subscriptionCount = options.getSubscriptionCount(measurements.size());
+            DriverSubscriptions subscriptions =
+                    subscriptionCount == 0 ? null : workload.startSubscriptions(subscriptionCount);
             barrier.exchangeMessages("measurement " + measurements.size(), "");
             measurements.add(measureTraffic(
                     createTrafficOptions(rate, measurements), warmUp, options.getDuration(measurements.size())));
+            if (subscriptions != null) {
+                progressListener.accept(subscriptions.finishSubscriptions());
+            }
         }
         return measurements;
     }

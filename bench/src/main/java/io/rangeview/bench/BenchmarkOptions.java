@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param durations one for each rate; the last also applies to further rates
  * @param inFlightLimits as {@code durations}; empty selects the default of the open or closed loop
  * @param manifestPagePercents as {@code durations}, the share of the pages that also select the manifest
+ * @param subscriptionCounts as {@code durations}, how many drivers have a subscriber
  * @param lagSampleCount the number of lag probes to aim for in each measurement
  * @param hasTotalsView whether a third view has the totals of each depot
  * @param serverPids the local processes whose CPU time is measured; may be empty
@@ -33,6 +34,7 @@ public record BenchmarkOptions(
         Duration progressInterval,
         List<Integer> inFlightLimits,
         List<Integer> manifestPagePercents,
+        List<Integer> subscriptionCounts,
         int lagSampleCount,
         boolean isSerialReadEnabled,
         boolean hasTotalsView,
@@ -44,6 +46,7 @@ public record BenchmarkOptions(
         durations = List.copyOf(durations);
         inFlightLimits = List.copyOf(inFlightLimits);
         manifestPagePercents = List.copyOf(manifestPagePercents);
+        subscriptionCounts = List.copyOf(subscriptionCounts);
         serverPids = serverPids.stream().distinct().toList();
         if (rates.isEmpty() || rates.getFirst() instanceof Rate.Relative) {
             throw new IllegalArgumentException("the first rate must be max or a number of writes a second");
@@ -60,6 +63,8 @@ public record BenchmarkOptions(
         requireAtLeast("progressInterval in seconds", progressInterval.toSeconds(), 1);
         requireAtLeast("lagSampleCount", lagSampleCount, 0);
         inFlightLimits.forEach(limit -> requireAtLeast("maxInFlight", limit, 1));
+        requireAtLeast("the number of subscriptionCounts", subscriptionCounts.size(), 1);
+        subscriptionCounts.forEach(count -> requireAtLeast("subscriptionCount", count, 0));
         requireAtLeast("the number of manifestPagePercents", manifestPagePercents.size(), 1);
         for (int percent : manifestPagePercents) {
             if (percent < 0 || percent > 100) {
@@ -73,6 +78,10 @@ public record BenchmarkOptions(
 
     int getManifestPagePercent(int rateIndex) {
         return manifestPagePercents.get(Math.min(rateIndex, manifestPagePercents.size() - 1));
+    }
+
+    int getSubscriptionCount(int rateIndex) {
+        return subscriptionCounts.get(Math.min(rateIndex, subscriptionCounts.size() - 1));
     }
 
     Duration getDuration(int rateIndex) {

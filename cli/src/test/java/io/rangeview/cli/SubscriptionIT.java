@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.Launcher;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.client.stream.PartitionSubscription;
@@ -95,6 +96,33 @@ class SubscriptionIT {
     }
 
     @Test
+    void tellsEqualValuesOfTheBasePartitionKeyApart() throws Exception {
+        session.execute("UPDATE k.prices SET depot = 'oslo' WHERE id = 1.0");
+        session.execute("UPDATE k.prices SET depot = 'oslo' WHERE id = 1.00");
+        PartitionSubscription prices = createSubscription("prices_by_depot");
+        assertChanges(prices, "reset", "upsert oslo 1.0 1.0", "upsert oslo 1.00 1.00");
+
+        session.execute("DELETE FROM k.prices WHERE id = 1.00");
+
+        assertChanges(prices, "delete oslo 1.00 null");
+    }
+
+    @Test
+    void followsUndroppedTables() throws Exception {
+        session.execute("CREATE TABLE k.crates (id int PRIMARY KEY, depot text)");
+        createView("crates_by_depot AS SELECT * FROM k.crates WHERE depot IS NOT NULL PRIMARY KEY (depot, id)");
+        session.execute("INSERT INTO k.crates (id, depot) VALUES (1, 'oslo')");
+        PartitionSubscription crates = createSubscription("crates_by_depot");
+        assertChanges(crates, "reset", "upsert oslo 1");
+        session.execute("TRUNCATE k.crates");
+        assertChanges(crates, "reset");
+
+        cluster.runCommand("undrop", "--table=k.crates").assertSuccess();
+
+        assertChanges(crates, "reset", "upsert oslo 1");
+    }
+
+    @Test
     void commandPrintsAPartition() throws Exception {
         session.execute("INSERT INTO k.notes (id, depot, size) VALUES (1, 'oslo', 5)");
 
@@ -113,6 +141,23 @@ class SubscriptionIT {
                 {"operation":"upsert","key":{"depot":"oslo","id":1},"new":{"size":5}}
                 {"operation":"end"}
                 """);
+    }
+
+    @Test
+    void benchmarkChecksTheCopiesOfItsSubscribers() throws Exception {
+        CommandResult result = Launcher.runCommand(
+                        "bench",
+                        "--contact-points=" + cluster.getNode(1).getCqlAddress().getHostString() + ":9042",
+                        "--profile=small",
+                        "--rows=1200",
+                        "--rate=300",
+                        "--warm-up-seconds=0",
+                        "--seconds=3",
+                        "--subscriptions=10",
+                        "--no-final-check")
+                .assertSuccess();
+
+        assertThat(result.output() + result.errorOutput()).contains("10 subscriptions: ");
     }
 
     @Test
@@ -141,8 +186,6 @@ class SubscriptionIT {
             size FROM changes(k.notes_by_depot) WHERE depot = 'a' AND id = 1 AND cursor = 'snapshot'    | each partition key column
             size FROM changes(k.notes_by_depot) WHERE depot = 'a' AND cursor = 'latest'                 | malformed
             size FROM changes(k.notes_by_depot) WHERE depot = 'a' AND cursor = null                     | must not be null
-            note FROM changes(k.notes_by_depot) WHERE depot = 'a' AND cursor = 'snapshot'               | large_cells = 'reference'
-            * FROM changes(k.prices_by_depot) WHERE depot = 'a' AND cursor = 'snapshot'                 | partition key column of the base table
             """)
     void refusesInvalidQueries(String query, String expectedMessage) {
         assertThatThrownBy(() -> session.execute("SELECT " + query))

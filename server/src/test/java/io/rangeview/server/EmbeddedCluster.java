@@ -45,7 +45,10 @@ final class EmbeddedCluster implements AutoCloseable {
         this.initialNodeCount = initialNodeCount;
         this.extraSettings = extraSettings;
         this.clusterDirectory = new ClusterDirectory(root.resolve("cluster"));
-        this.addressPrefix = "127." + random.nextInt(64, 255) + "." + random.nextInt(256) + ".";
+        // On a shared machine, -Dprefix.embedded=127.X.Y keeps a test of one cluster within assigned addresses.
+        this.addressPrefix =
+                System.getProperty("prefix.embedded", "127." + random.nextInt(64, 255) + "." + random.nextInt(256))
+                        + ".";
     }
 
     static EmbeddedCluster startCluster(Path root, int nodeCount, Map<String, Object> extraSettings)

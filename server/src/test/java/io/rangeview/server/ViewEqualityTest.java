@@ -18,12 +18,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -54,6 +57,7 @@ class ViewEqualityTest {
     private static final int NOTE_COUNT = 8;
     private static final Duration SETTLING_TIMEOUT = Duration.ofSeconds(60);
 
+    private final AtomicInteger subscribedRowCount = new AtomicInteger();
     private EmbeddedCluster cluster;
     private Server server;
 
@@ -78,6 +82,7 @@ class ViewEqualityTest {
 
             assertThat(rowCounts.stream().mapToInt(CompletableFuture::join).sum())
                     .isGreaterThan(10 * SEED_COUNT);
+            assertThat(subscribedRowCount.getAndSet(0)).isGreaterThan(5 * SEED_COUNT);
         }
     }
 
@@ -89,6 +94,7 @@ class ViewEqualityTest {
                     .toList();
             assertThat(groupCounts.stream().mapToInt(CompletableFuture::join).sum())
                     .isGreaterThan(5 * SEED_COUNT);
+            assertThat(subscribedRowCount.getAndSet(0)).isGreaterThan(5 * SEED_COUNT);
         }
     }
 
@@ -157,6 +163,53 @@ class ViewEqualityTest {
                         .one()));
     }
 
+    @ParameterizedTest(name = "key ({0}), {1} buckets")
+    @CsvSource({"'version, id', 1", "'version, id', 3", "id, 1"})
+    void subscriberToReferencesHasWholeRowsDuringWrites(String clustering, int bucketCount) {
+        String table = "memos_" + clustering.length() + "_" + bucketCount;
+        String viewName = table + "_by_depot";
+        executeStatement("CREATE TABLE " + table + " (id int PRIMARY KEY, depot int, version int, note text)");
+        String definition = "CREATE MATERIALIZED VIEW " + viewName + " AS SELECT * FROM " + table
+                + " WHERE depot IS NOT NULL PRIMARY KEY (depot, " + clustering + ")"
+                + " WITH large_cells = 'reference' AND buckets = " + bucketCount;
+        createView(new RandomView(viewName, table, definition, List.of("id"), 1, ""));
+        IntStream.range(0, NOTE_COUNT).forEach(version -> writeNote(table, version));
+        ViewSubscribers subscribers = new ViewSubscribers(server.getSession(), viewName);
+        assertThat(subscribers.compareCopies("before the writes").join()).isEqualTo(NOTE_COUNT);
+
+        CompletableFuture<Void> writes = CompletableFuture.runAsync(
+                () -> IntStream.range(NOTE_COUNT, 100 * NOTE_COUNT).forEach(version -> writeNote(table, version)));
+        String versionName = clustering.contains("version") ? "key_version" : "new_version";
+        while (!writes.isDone()) {
+            assertThat(subscribers.followCopies())
+                    .hasSize(NOTE_COUNT)
+                    .allMatch(row -> formatNote(row.getInt(versionName)).equals(row.getString("new_note")));
+        }
+        writes.join();
+        executeStatement("DELETE FROM " + table + " WHERE id = 0");
+        executeStatement("UPDATE " + table + " SET note = 'short' WHERE id = 1");
+
+        assertThat(subscribers.compareCopies("after the writes").join()).isEqualTo(NOTE_COUNT - 1);
+    }
+
+    @Test
+    void equalDecimalsFormOneGroupWithOneKey() {
+        executeStatement("CREATE TABLE fees (id int PRIMARY KEY, depot int, fee decimal)");
+        String definition = "CREATE MATERIALIZED VIEW fee_counts AS SELECT count(*) AS total FROM fees"
+                + " WHERE depot IS NOT NULL GROUP BY depot, fee PRIMARY KEY (depot, fee)";
+        createView(new RandomView("fee_counts", "fees", definition, List.of("total"), 0, ""));
+        for (int id = 0; id < 8; id++) {
+            executeStatement("INSERT INTO fees (id, depot, fee) VALUES (" + id + ", 1, 10.0" + "0".repeat(id) + ")");
+        }
+
+        for (String order : List.of("ASC", "DESC")) {
+            assertThat(selectSerially(
+                            "SELECT CAST(fee AS text), CAST(total AS text) FROM fee_counts WHERE depot = 1 ORDER BY fee "
+                                    + order))
+                    .isEqualTo(selectSerially("SELECT (text) '10', (text) '8' FROM fees LIMIT 1"));
+        }
+    }
+
     @ParameterizedTest(name = "{0} buckets")
     @ValueSource(ints = {1, 4})
     void pageOfSeveralMebibytesHasEachMovingRowOnce(int bucketCount) {
@@ -191,9 +244,13 @@ class ViewEqualityTest {
     }
 
     private void writeNote(int version) {
+        writeNote("notes", version);
+    }
+
+    private void writeNote(String table, int version) {
         server.getSession()
                 .execute(
-                        "INSERT INTO notes (id, depot, version, note) VALUES (?, 1, ?, ?) USING TTL 10000",
+                        "INSERT INTO " + table + " (id, depot, version, note) VALUES (?, 1, ?, ?) USING TTL 10000",
                         version % NOTE_COUNT,
                         version,
                         formatNote(version));
@@ -208,6 +265,7 @@ class ViewEqualityTest {
         Scenario scenario = new Scenario(seed, 2);
         scenario.generateTableDefinitions().forEach(this::executeStatement);
         List<RandomView> views = new ArrayList<>(List.of(createView(scenario), createView(scenario)));
+        Map<String, ViewSubscribers> subscribersByView = new HashMap<>();
         int rowCount = 0;
         for (int index = 1; index <= WRITE_COUNT; index++) {
             Step step = scenario.generateWrite();
@@ -227,6 +285,7 @@ class ViewEqualityTest {
                 rowCount += views.stream()
                         .mapToInt(view -> checkView(view, location))
                         .sum();
+                compareSubscribers(views.stream().map(RandomView::name), subscribersByView, location);
             }
         }
         views.forEach(view -> executeStatement("DROP MATERIALIZED VIEW " + view.name()));
@@ -239,6 +298,7 @@ class ViewEqualityTest {
         Scenario scenario = new Scenario(seed, 2);
         scenario.generateTableDefinitions().forEach(this::executeStatement);
         List<RandomTotals> views = new ArrayList<>(List.of(createTotals(scenario), createTotals(scenario)));
+        Map<String, ViewSubscribers> subscribersByView = new HashMap<>();
         int groupCount = 0;
         for (int index = 1; index <= WRITE_COUNT; index++) {
             Step step = scenario.generateWrite();
@@ -259,6 +319,7 @@ class ViewEqualityTest {
                             .isEqualTo(expectedGroups);
                     groupCount += expectedGroups.size();
                 }
+                compareSubscribers(views.stream().map(RandomTotals::name), subscribersByView, location);
             }
         }
         for (RandomTotals view : views) {
@@ -267,6 +328,16 @@ class ViewEqualityTest {
         }
         scenario.listDropStatements().forEach(this::executeStatement);
         return groupCount;
+    }
+
+    private void compareSubscribers(
+            Stream<String> viewNames, Map<String, ViewSubscribers> subscribersByView, String location) {
+        viewNames
+                .map(name -> subscribersByView
+                        .computeIfAbsent(name, _ -> new ViewSubscribers(server.getSession(), name))
+                        .compareCopies(location))
+                .toList()
+                .forEach(rowCount -> subscribedRowCount.addAndGet(rowCount.join()));
     }
 
     private RandomTotals createTotals(Scenario scenario) {

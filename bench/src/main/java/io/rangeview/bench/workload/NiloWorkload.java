@@ -126,6 +126,13 @@ public final class NiloWorkload implements Workload {
         totalsReader = new TotalsReader(clients.getFirst(), schema, state);
     }
 
+    /** Subscribes to the {@code count} busiest drivers. Until the result is finished, lag probes wait for these subscribers instead of reading. */
+    public DriverSubscriptions startSubscriptions(int count) {
+        DriverSubscriptions subscriptions = new DriverSubscriptions(clients, schema, state, count);
+        state.setSubscriptions(subscriptions);
+        return subscriptions;
+    }
+
     @Override
     public void dropView(ShipmentView view) {
         state.stopReadingView(view);

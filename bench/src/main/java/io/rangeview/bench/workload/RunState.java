@@ -8,6 +8,7 @@ import io.rangeview.bench.report.StatisticsCollector;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The state that all sessions of one run share. Thread-safe. */
 final class RunState {
@@ -19,6 +20,7 @@ final class RunState {
     private final Set<ShipmentView> readViews = ConcurrentHashMap.newKeySet();
     private final Set<ShipmentView> builtViews = ConcurrentHashMap.newKeySet();
     private final AtomicReference<Throwable> clientFailure = new AtomicReference<>();
+    private volatile @Nullable DriverSubscriptions subscriptions;
 
     RunState(WriteRecord record) {
         this.record = record;
@@ -43,6 +45,15 @@ final class RunState {
 
     ReadGate getReadGate() {
         return readGate;
+    }
+
+    @Nullable
+    DriverSubscriptions getSubscriptions() {
+        return subscriptions;
+    }
+
+    void setSubscriptions(@Nullable DriverSubscriptions newSubscriptions) {
+        subscriptions = newSubscriptions;
     }
 
     void startReadingView(ShipmentView view) {

@@ -42,6 +42,15 @@ public record ShipmentSchema(String keyspace, Profile profile) {
         return "SELECT depot_id, shipments, grams FROM " + keyspace + "." + Workload.TOTALS_VIEW_NAME;
     }
 
+    /** Selects the small columns of one driver. The bind markers are the driver and the cursor. */
+    String formatSubscription() {
+        List<ShipmentColumn> columns = ShipmentColumn.SMALL.stream()
+                .filter(column -> column != ShipmentColumn.DRIVER_ID)
+                .toList();
+        return "SELECT " + joinNames(columns, "") + " FROM changes(" + getQualifiedName(ShipmentView.BY_DRIVER)
+                + ") WHERE driver_id = ? AND cursor = ?";
+    }
+
     /** The bind markers are the operation's columns, then the shipment id. */
     String formatWrite(Operation operation) {
         List<ShipmentColumn> columns = getWrittenColumns(operation);

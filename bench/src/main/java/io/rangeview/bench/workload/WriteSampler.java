@@ -83,16 +83,22 @@ final class WriteSampler {
             startSerialRead(view, oldKey, row);
             startSerialRead(view, newKey, row);
         }
+        DriverSubscriptions subscriptions = state.getSubscriptions();
+        if (subscriptions != null && !subscriptions.followsMove(view, oldKey, newKey)) {
+            return false;
+        }
         // After a failed write, the old key is uncertain.
         if (!isProbeDue || history.hasFailedWrite() || !pendingSamples.tryAcquire()) {
             return false;
         }
         long earliestNanos = acknowledgementNanos - MAX_PROBE_BACKLOG.toNanos();
         nextProbeNanos.updateAndGet(nanos -> (nanos - earliestNanos < 0 ? earliestNanos : nanos) + probeIntervalNanos);
-        CompletableFuture<Boolean> newKeyPoll =
-                pollUntil(ReadResult.NOT_EMPTY, PageQuery.ofRow(view, newKey, row), acknowledgementNanos);
-        CompletableFuture<Boolean> oldKeyPoll =
-                pollUntil(ReadResult.EMPTY, PageQuery.ofRow(view, oldKey, row), acknowledgementNanos);
+        CompletableFuture<Boolean> newKeyPoll = subscriptions != null
+                ? limitProbe(subscriptions.waitForRow(newKey, row, true))
+                : pollUntil(ReadResult.NOT_EMPTY, PageQuery.ofRow(view, newKey, row), acknowledgementNanos);
+        CompletableFuture<Boolean> oldKeyPoll = subscriptions != null
+                ? limitProbe(subscriptions.waitForRow(oldKey, row, false))
+                : pollUntil(ReadResult.EMPTY, PageQuery.ofRow(view, oldKey, row), acknowledgementNanos);
         releaseOnCompletion(newKeyPoll
                 .thenCombine(oldKeyPoll, Boolean::logicalAnd)
                 .thenAccept(isMeasured -> {
@@ -102,6 +108,10 @@ final class WriteSampler {
                     record.releaseRow(row);
                 }));
         return true;
+    }
+
+    private static CompletableFuture<Boolean> limitProbe(CompletableFuture<Boolean> probe) {
+        return probe.completeOnTimeout(true, PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void startSerialRead(ShipmentView view, int key, int row) {

@@ -112,6 +112,14 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--serial-reads", description = "Also check view reads at SERIAL, which Cassandra lacks.")
     boolean isSerialReadEnabled;
 
+    @Option(
+            names = "--subscriptions",
+            paramLabel = "N",
+            split = ",",
+            defaultValue = "0",
+            description = "For each rate, follow so many drivers. The view lag then ends at their subscribers.")
+    List<Integer> subscriptionCounts;
+
     @Option(names = "--totals", description = "Add a view with the count and weight of each depot, and check it.")
     boolean hasTotalsView;
 
@@ -239,6 +247,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Duration.ofSeconds(progressSeconds),
                 inFlightLimits,
                 manifestPagePercents,
+                subscriptionCounts,
                 lagSampleCount,
                 isSerialReadEnabled,
                 hasTotalsView,
