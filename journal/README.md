@@ -51,6 +51,7 @@ describes today's.
 - [View filters that an expiry can satisfy](design/view-filters.md)
 - [Nullable clustering columns](design/nullable-clustering.md)
 - [Aggregate views](design/aggregate-views.md)
+- [Subscriptions to a view partition](design/subscriptions.md)
 - [A trial of aggregate views and nullable clustering columns](design/view-features-trial.md)
 - [A paged read lost or repeated a row that stayed in its view partition](design/paged-view-reads.md)
 - [Restarts of a view read](design/read-restarts.md)
