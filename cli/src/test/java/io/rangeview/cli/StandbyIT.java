@@ -11,11 +11,14 @@ import io.rangeview.admin.AdminClient;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
 import io.rangeview.testing.S3Server;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +56,18 @@ class StandbyIT {
             DROP ROLE former;
             CREATE ROLE dispatcher WITH PASSWORD = 'dispatcher-password' AND LOGIN = true;
             GRANT SELECT ON KEYSPACE freight TO dispatcher""";
+    private static final String LARGE_ROW_SCHEMA = """
+            CREATE KEYSPACE freight WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3};
+            USE freight;
+            CREATE TABLE scans (id int PRIMARY KEY, depot int, gate int, front blob, back blob);
+            CREATE MATERIALIZED VIEW scans_by_depot AS SELECT * FROM scans WHERE depot IS NOT NULL PRIMARY KEY (depot, gate, id);
+            CREATE MATERIALIZED VIEW scan_totals AS SELECT depot, count(*) AS scan_count, sum(gate) AS gates FROM scans
+              WHERE depot IS NOT NULL GROUP BY depot PRIMARY KEY (depot)""";
+    private static final String EXPIRIES = """
+            INSERT INTO scans (id, depot) VALUES (3, 2);
+            UPDATE scans USING TTL 2 SET gate = 7 WHERE id = 3;
+            INSERT INTO scans (id, depot, gate) VALUES (4, 2, 8) USING TTL 2;
+            INSERT INTO scans (id, depot, gate) VALUES (5, 2, 9) USING TTL 5000""";
     private static final List<String> QUERIES = List.of(
             "SELECT JSON * FROM freight.stops",
             "SELECT id, WRITETIME(manifest) FROM freight.stops",
@@ -142,6 +157,116 @@ class StandbyIT {
             primary.runClusterCommand("start").assertSuccess();
             primary.runCommand("backup", "--to", "s3://bucket/primary").assertFailure(1, "belongs to another cluster");
         }
+    }
+
+    @Test
+    void followsRowsNearLimitRestoreAndExpiries() throws Exception {
+        String location = directory.toString();
+        try (var primary = ProcessCluster.startCluster("primary", 3, 4, "--set=memory=1g");
+                var standby = ProcessCluster.startCluster("standby", 3, 8, "--set=memory=1g");
+                CqlSession primarySession = primary.openSession()) {
+            executeScript(primarySession, LARGE_ROW_SCHEMA);
+            writeLargeRow(primarySession, 1);
+            primary.runCommand("backup", "--to", location, "--continuous").assertSuccess();
+            standby.runCommand("standby", "start", "--from", location).assertSuccess();
+
+            writeLargeRow(primarySession, 2);
+            executeScript(primarySession, EXPIRIES);
+            primary.runCommand(
+                            "restore",
+                            "--from",
+                            location,
+                            "--table",
+                            "freight.scans",
+                            "--as",
+                            "freight.copy",
+                            "--skip-views")
+                    .assertSuccess();
+            waitUntilApplied(standby);
+            primary.runCommand("fence").assertSuccess();
+            standby.runCommand("standby", "promote").assertSuccess();
+
+            standby.waitUntilHealthy();
+            try (CqlSession session = standby.openSession()) {
+                for (String query : List.of(
+                        "SELECT * FROM freight.scans WHERE id = 1",
+                        "SELECT * FROM freight.scans WHERE id = 2",
+                        "SELECT * FROM freight.copy WHERE id = 1",
+                        "SELECT * FROM freight.scans_by_depot WHERE depot = 1 LIMIT 1",
+                        "SELECT depot, gate, id FROM freight.scans_by_depot",
+                        "SELECT * FROM freight.scan_totals")) {
+                    assertThat(hashRows(session, query))
+                            .as(query)
+                            .isNotEmpty()
+                            .isEqualTo(hashRows(primarySession, query));
+                }
+            }
+            standby.assertNoDrift();
+        }
+    }
+
+    @Test
+    void requiresOwnPasswordOfEachCluster() throws Exception {
+        String location = directory.toString();
+        try (var primary = ProcessCluster.startCluster("primary", 3, 4, ProcessCluster.REQUIRE_CREDENTIALS);
+                var standby = ProcessCluster.startCluster("standby", 3, 4, ProcessCluster.REQUIRE_CREDENTIALS)) {
+            String primaryOption = "--cluster-directory=" + primary.getClusterDirectory();
+            String standbyOption = "--cluster-directory=" + standby.getClusterDirectory();
+            primary.runCommand("shell", primaryOption, "-e", SCHEMA).assertSuccess();
+            primary.runCommand("backup", "--to", location, "--continuous", primaryOption)
+                    .assertSuccess();
+            assertThat(standby.runCommand("standby", "start", "--from", location)
+                            .exitCode())
+                    .isNotZero();
+            standby.runCommand("standby", "start", "--from", location, standbyOption)
+                    .assertSuccess();
+            Path passwordFile =
+                    Files.writeString(Files.createTempFile(standby.getDirectory(), "role", ""), "former-password");
+
+            standby.runCommand(
+                            "shell",
+                            standbyOption,
+                            "--username=former",
+                            "--password-file=" + passwordFile,
+                            "-e",
+                            "SELECT release_version FROM system.local")
+                    .assertSuccess();
+            standby.runCommand(
+                            "standby",
+                            "promote",
+                            "--accept-data-loss",
+                            standbyOption,
+                            "--username=former",
+                            "--password-file=" + passwordFile)
+                    .assertFailure(1, "former");
+            assertThat(primary.runCommand("fence").exitCode()).isNotZero();
+            primary.runCommand("fence", primaryOption).assertSuccess();
+            standby.runCommand("standby", "promote", standbyOption).assertSuccess();
+
+            assertThat(standby.runCommand("shell", standbyOption, "-e", "SELECT body FROM freight.tickets")
+                            .assertSuccess()
+                            .output())
+                    .contains("dropped");
+        }
+    }
+
+    /** The row has 99% of the limit, and takes two statements. */
+    private static void writeLargeRow(CqlSession session, int id) {
+        for (String column : List.of("front", "back")) {
+            byte[] value = new byte[(8 << 20) - (64 << 10)];
+            new Random(id).nextBytes(value);
+            session.execute("UPDATE scans SET depot = 1, " + column + " = ? WHERE id = " + id, ByteBuffer.wrap(value));
+        }
+    }
+
+    private static List<Integer> hashRows(CqlSession session, String query) {
+        return session.execute(query).all().stream()
+                .map(row -> IntStream.range(0, row.size())
+                        .mapToObj(row::getBytesUnsafe)
+                        .toList()
+                        .hashCode())
+                .sorted()
+                .toList();
     }
 
     private static void startStandby(

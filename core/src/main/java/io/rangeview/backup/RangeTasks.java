@@ -68,7 +68,7 @@ public final class RangeTasks {
     }
 
     /** Returns the results so far, also after a failure. */
-    Map<Integer, TaskResult> getResults() {
+    public Map<Integer, TaskResult> getResults() {
         return resultsByRange;
     }
 

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param appliedTime ISO 8601: every write that the primary had acknowledged by then is applied. Null before the first such time
  * @param lagSeconds the age of {@code appliedTime}, or of the job before there is one; null unless the cluster is a standby
  * @param buildingViewCount the views whose first build has not ended
- * @param problem why the standby does not advance, if that is known
+ * @param problem why the standby does not advance, if that is known, or why its start has failed
+ * @param reloadCause why the standby replaces its rows with those of a backup, or null
  */
 public record StandbyStatus(
         State state,
@@ -28,7 +29,8 @@ public record StandbyStatus(
         @Nullable Double lagSeconds,
         @Nullable Double maxLagSeconds,
         int buildingViewCount,
-        @Nullable String problem) {
+        @Nullable String problem,
+        @Nullable String reloadCause) {
     private static final double MILLIS_PER_SECOND = 1000;
 
     /** Only {@code PRIMARY} and {@code PROMOTED} accept writes. The latter lasts while the job history has the standby's job. */
@@ -37,6 +39,7 @@ public record StandbyStatus(
         FENCED,
         SEEDING,
         FOLLOWING,
+        RELOADING,
         PROMOTING,
         PROMOTED
     }
@@ -45,23 +48,28 @@ public record StandbyStatus(
         ClusterMode mode = metadata.schema().getMode();
         Job job = StandbyState.findJob(metadata.jobs());
         if (mode.kind() == ClusterMode.Kind.FENCED) {
-            return new StandbyStatus(State.FENCED, mode.location(), null, null, null, 0, null);
+            return new StandbyStatus(State.FENCED, mode.location(), null, null, null, 0, null, null);
         }
         if (job == null) {
-            return new StandbyStatus(State.PRIMARY, null, null, null, null, 0, null);
+            return new StandbyStatus(State.PRIMARY, null, null, null, null, 0, null, null);
         }
         StandbyState standby = requireNonNull(job.specification().standby());
+        if (standby.phase() == StandbyState.Phase.ABANDONED) {
+            return new StandbyStatus(State.PRIMARY, null, null, null, null, 0, standby.problem(), null);
+        }
         long timeMicros = standby.position().timeMicros();
         String time = timeMicros == 0
                 ? null
                 : Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS).toString();
         if (mode.kind() == ClusterMode.Kind.PRIMARY) {
-            return new StandbyStatus(State.PROMOTED, null, time, null, null, 0, null);
+            return new StandbyStatus(State.PROMOTED, null, time, null, null, 0, null, null);
         }
         long lagMillis = standby.findLagMillis(TimeUnit.MILLISECONDS.toMicros(nowMillis))
                 .orElse(Math.max(0, nowMillis - job.startedAtMillis()));
+        String reloadCause = standby.load() == null ? null : standby.load().cause();
+        State state = time == null ? State.SEEDING : reloadCause != null ? State.RELOADING : State.FOLLOWING;
         return new StandbyStatus(
-                standby.promotion() != null ? State.PROMOTING : time == null ? State.SEEDING : State.FOLLOWING,
+                standby.promotion() != null ? State.PROMOTING : state,
                 mode.location(),
                 time,
                 lagMillis / MILLIS_PER_SECOND,
@@ -69,12 +77,14 @@ public record StandbyStatus(
                 (int) metadata.schema().getViews().stream()
                         .filter(view -> metadata.hasUnfinishedBuild(view.id()))
                         .count(),
-                job.state() == JobState.PAUSED ? "job " + job.id() + " is paused" : standby.problem());
+                job.state() == JobState.PAUSED ? "job " + job.id() + " is paused" : standby.problem(),
+                reloadCause);
     }
 
     /** Returns whether the cluster is a standby that does not advance, or is too far behind for reads. */
     public boolean isBehind() {
-        return problem != null
+        return (problem != null && state != State.PRIMARY)
+                || state == State.RELOADING
                 || (state == State.FOLLOWING && requireNonNull(lagSeconds) >= requireNonNull(maxLagSeconds));
     }
 
@@ -86,10 +96,14 @@ public record StandbyStatus(
                     case PRIMARY -> "a primary";
                     case FENCED -> "fenced, so it refuses writes";
                     case SEEDING -> "a standby that loads its backup from " + location;
-                    case FOLLOWING -> "a standby of " + location + progress;
+                    case FOLLOWING, RELOADING -> "a standby of " + location + progress;
                     case PROMOTING -> "a standby that is being promoted" + progress;
                     case PROMOTED -> "a primary, promoted with the state of " + appliedTime;
                 }
-                + (problem == null ? "" : "; it does not advance: " + problem);
+                + (reloadCause == null ? "" : "; it reloads its rows, because " + reloadCause)
+                + (problem == null
+                        ? ""
+                        : (state == State.PRIMARY ? "; its start as a standby has failed: " : "; it does not advance: ")
+                                + problem);
     }
 }

@@ -43,6 +43,6 @@ final class StandbyPromoteCommand extends BaseCommand {
         if (status.problem() != null) {
             throw new CommandException("the cluster is " + status.describeState());
         }
-        return status.lagSeconds() == null ? Optional.empty() : Optional.of("applied through " + status.appliedTime());
+        return status.lagSeconds() == null ? Optional.empty() : Optional.of("the cluster is " + status.describeState());
     }
 }

@@ -53,7 +53,8 @@ final class StandbyStartCommand extends BaseCommand {
 
     private static Optional<String> findPendingReason(StandbyStatus status) {
         if (status.problem() != null) {
-            throw new CommandException("the cluster is " + status.describeState() + ". It keeps trying");
+            throw new CommandException("the cluster is " + status.describeState()
+                    + (status.state() == StandbyStatus.State.PRIMARY ? "" : ". It keeps trying"));
         }
         if (status.appliedTime() == null) {
             return Optional.of("loading the backup");

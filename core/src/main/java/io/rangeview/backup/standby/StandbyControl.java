@@ -99,22 +99,28 @@ public record StandbyControl(Database database, BackupStorage storage, CommandOr
             if (mode.kind() == ClusterMode.Kind.STANDBY) {
                 throw BackupException.createInvalid("the cluster is a standby; run fence on its primary");
             }
+            var files = new StandbyFiles(storage, mode.location());
+            UUID clusterId = metadata.identity().clusterId();
             return mode.kind() == ClusterMode.Kind.PRIMARY
                     ? completedFuture(false)
                     : checkNotReplaced(metadata)
-                            .thenCompose(_ -> new StandbyFiles(storage, mode.location())
-                                    .writeLift(metadata.identity().clusterId(), mode.version()))
+                            .thenCompose(_ -> files.writeLift(clusterId, mode.version()))
+                            .thenCompose(_ -> files.checkClaims(clusterId))
                             .thenCompose(_ -> checkNotReplaced(metadata))
                             .thenCompose(_ -> submitCommand(new MetadataCommand.SetFence(mode.version(), false)))
                             .thenApply(_ -> true);
         });
     }
 
-    /** Yields whether the promotion has begun. After a fence, it begins only once the standby has applied that, so the fence can be lifted until then. */
-    public CompletableFuture<Boolean> requestPromotion(boolean acceptsDataLoss) {
+    /**
+     * Yields whether the promotion has begun. After a fence, it begins only once the standby has applied that, so the fence can be lifted until then.
+     *
+     * @param requestId differs from that of every other request
+     */
+    public CompletableFuture<Boolean> requestPromotion(boolean acceptsDataLoss, long requestId) {
         return database.refreshMetadata().thenCompose(metadata -> {
             StandbyState state = StandbyState.findState(metadata.jobs());
-            if (state == null) {
+            if (state == null || state.phase() == StandbyState.Phase.ABANDONED) {
                 throw BackupException.createInvalid("the cluster is not a standby");
             }
             if (state.promotion() != null) {
@@ -125,24 +131,50 @@ public record StandbyControl(Database database, BackupStorage storage, CommandOr
             }
             var files = new StandbyFiles(storage, metadata.schema().getMode().location());
             UUID standbyId = metadata.identity().clusterId();
-            Supplier<CompletableFuture<Boolean>> check = () -> storage.listFiles(files.location(), Manifest.DIRECTORY)
-                    .thenAccept(sizesByName ->
-                            checkOwners(files.location(), sizesByName, state.sourceClusterId(), standbyId))
-                    .thenCompose(_ -> acceptsDataLoss
-                            ? completedFuture(true)
-                            : files.findFence().thenApply(fence -> hasAppliedFence(state, fence.orElse(null))));
-            return check.get()
-                    .thenCompose(isReady -> isReady
-                            ? files.writePromotion(state.sourceClusterId(), standbyId)
-                                    .thenCompose(_ -> check.get())
-                            : completedFuture(false))
-                    .thenCompose(isReady -> isReady
-                            ? database.submitRoleCommand(origin.wrapCommand(new MetadataCommand.UpdateStandby(
-                                            state.withPromotion(new StandbyState.Promotion(acceptsDataLoss)),
-                                            null,
-                                            null)))
-                                    .thenApply(CommandResult::isAccepted)
-                            : completedFuture(false));
+            return storage.listFiles(files.location(), Manifest.DIRECTORY).thenCompose(sizesByName -> {
+                checkOwners(files.location(), sizesByName, state.sourceClusterId(), standbyId);
+                // An earlier request has won, perhaps without a fence, so this one applies all that the archive has.
+                if (StandbyFiles.listOwners(sizesByName).contains(standbyId)) {
+                    return submitPromotion(true);
+                }
+                return claimLocation(files, state, acceptsDataLoss, requestId)
+                        .thenCompose(isClaimed -> isClaimed
+                                ? files.writePromotion(state.sourceClusterId(), standbyId)
+                                        .thenCompose(_ -> submitPromotion(acceptsDataLoss))
+                                : completedFuture(false));
+            });
+        });
+    }
+
+    /** Yields false while the standby has not applied the fence. It leaves a claim only if it yields true. */
+    private CompletableFuture<Boolean> claimLocation(
+            StandbyFiles files, StandbyState state, boolean acceptsDataLoss, long requestId) {
+        UUID standbyId = database.getMetadata().identity().clusterId();
+        Supplier<CompletableFuture<Boolean>> check = () -> files.checkClaims(standbyId)
+                .thenCompose(_ -> acceptsDataLoss
+                        ? completedFuture(true)
+                        : files.findFence().thenApply(fence -> hasAppliedFence(state, fence.orElse(null))));
+        return check.get().thenCompose(isReady -> {
+            if (!isReady) {
+                return completedFuture(false);
+            }
+            CompletableFuture<Boolean> claim = files.writeClaim(state.sourceClusterId(), standbyId, requestId)
+                    .thenCompose(_ -> check.get());
+            return claim.exceptionally(_ -> false)
+                    .thenCompose(hasWon -> hasWon
+                            ? claim
+                            : files.deleteClaim(standbyId, requestId).thenCompose(_ -> claim));
+        });
+    }
+
+    private CompletableFuture<Boolean> submitPromotion(boolean acceptsDataLoss) {
+        return database.refreshMetadata().thenCompose(metadata -> {
+            StandbyState state = requireNonNull(StandbyState.findState(metadata.jobs()));
+            return state.promotion() != null
+                    ? completedFuture(true)
+                    : database.submitRoleCommand(origin.wrapCommand(new MetadataCommand.UpdateStandby(
+                                    state.withPromotion(new StandbyState.Promotion(acceptsDataLoss)), null, null)))
+                            .thenApply(CommandResult::isAccepted);
         });
     }
 

@@ -32,6 +32,7 @@ public final class StandbyWorker implements JobWorker {
     private final TaskChannel channel;
     private final Job job;
     private @Nullable Driver driver;
+    private boolean hasSeenPromotion;
 
     public StandbyWorker(TaskEnvironment environment, TaskChannel channel, Job job) {
         this.environment = environment;
@@ -41,6 +42,14 @@ public final class StandbyWorker implements JobWorker {
 
     @Override
     public void advance(ClusterMetadata metadata, Consumer<JobProgress> callback) {
+        StandbyState state = StandbyState.findState(metadata.jobs());
+        if (state != null && state.promotion() != null && !hasSeenPromotion) {
+            hasSeenPromotion = true;
+            // The driver may be verifying a whole backup, which the promotion does not need.
+            if (!state.hasUnfinishedStep()) {
+                suspend();
+            }
+        }
         if (driver == null) {
             driver = new Driver(environment, channel, job, new PhaseProgress(job), new Steps(environment.runtime()));
             startSteps(driver);

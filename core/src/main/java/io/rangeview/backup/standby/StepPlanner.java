@@ -13,9 +13,12 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.StandbyState;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -26,26 +29,35 @@ record StepPlanner(Driver driver, StandbyState state) {
 
     private static final int MAX_STEP_BACK_COUNT = 8;
 
+    /** A catch-up records its position this often. A longer step would merge more versions of a row, and a failure would repeat more. */
+    private static final long MAX_STEP_MICROS = TimeUnit.MINUTES.toMicros(5);
+
     /** The primary's state at {@code timeMicros}, from the series of {@code backupName}. */
     record Target(String backupName, long timeMicros, RestoreSource source) {}
 
-    /** Returns the standby's series, and the next one if there is any. */
+    /** Returns the standby's series, and the later ones that have a round. */
     CompletableFuture<List<ArchiveSeries>> listSeries() {
         String backupName = state.position().backupName();
         // A series has its last round before the next has its first, so this order of the listings misses no round.
         return listBackupNames()
-                .thenCompose(names -> findSeries(names.stream()
-                                .filter(name -> name.compareTo(backupName) > 0)
-                                .toList())
-                        .thenCompose(nextSeries -> {
-                            if (nextSeries.isEmpty() && !names.contains(backupName)) {
-                                throw BackupException.createInvalid(driver.getOptions()
-                                                .location() + "/" + Manifest.getFileName(backupName) + " is missing");
-                            }
-                            return driver.listRounds(backupName)
-                                    .thenApply(series -> Stream.concat(Stream.of(series), nextSeries.stream())
-                                            .toList());
-                        }));
+                .thenCompose(names -> listLaterSeries(names).thenCompose(laterSeries -> {
+                    if (laterSeries.isEmpty() && !names.contains(backupName)) {
+                        throw BackupException.createInvalid(driver.getOptions().location() + "/"
+                                + Manifest.getFileName(backupName) + " is missing");
+                    }
+                    return driver.listRounds(backupName)
+                            .thenApply(series -> Stream.concat(Stream.of(series), laterSeries.stream())
+                                    .toList());
+                }));
+    }
+
+    /** Returns the last later backup whose series has a round, or else that of the position. */
+    CompletableFuture<String> findNewestBackupName() {
+        return listBackupNames()
+                .thenCompose(this::listLaterSeries)
+                .thenApply(series -> series.isEmpty()
+                        ? state.position().backupName()
+                        : series.getLast().backupName());
     }
 
     CompletableFuture<Target> readTarget(String backupName, long timeMicros) {
@@ -69,40 +81,51 @@ record StepPlanner(Driver driver, StandbyState state) {
         });
     }
 
-    private CompletableFuture<Optional<ArchiveSeries>> findSeries(List<String> backupNames) {
-        return backupNames.isEmpty()
-                ? completedFuture(Optional.empty())
-                : driver.listRounds(backupNames.getFirst())
-                        .thenCompose(series -> series.rounds().isEmpty()
-                                ? findSeries(backupNames.subList(1, backupNames.size()))
-                                : completedFuture(Optional.of(series)));
+    /** Lists the newest first. */
+    private CompletableFuture<List<ArchiveSeries>> listLaterSeries(List<String> backupNames) {
+        List<ArchiveSeries> laterSeries = new ArrayList<>();
+        return driver.steps()
+                .runForEach(
+                        backupNames.reversed().stream()
+                                .filter(name -> name.compareTo(state.position().backupName()) > 0)
+                                .toList(),
+                        1,
+                        name -> driver.listRounds(name).thenAccept(laterSeries::addFirst))
+                .thenApply(_ -> laterSeries.stream()
+                        .filter(series -> !series.rounds().isEmpty())
+                        .toList());
     }
 
+    /** Tries the ends of the rounds within {@link #MAX_STEP_MICROS}, newest first, and then those of the later rounds. */
     CompletableFuture<Optional<Target>> findTarget(ArchiveSeries series) {
-        long endMicros =
-                series.rounds().isEmpty() ? 0 : series.rounds().getLast().endMicros();
-        List<Long> times = LongStream.concat(
-                        LongStream.rangeClosed(0, MAX_STEP_BACK_COUNT)
-                                .map(count -> endMicros - count * STEP_BACK_MICROS),
-                        LongStream.of(state.stepMicros()))
-                .filter(micros -> micros > state.position().timeMicros()
-                        && micros >= state.stepMicros()
-                        && series.findRound(micros) != null)
-                .distinct()
-                .boxed()
+        long minMicros = Math.max(state.position().timeMicros() + 1, state.stepMicros());
+        List<Long> endTimes = series.rounds().stream()
+                .map(ArchiveSeries.RoundName::endMicros)
+                .filter(micros -> micros >= minMicros)
                 .toList();
+        long maxMicros = endTimes.isEmpty() ? 0 : endTimes.getFirst() + MAX_STEP_MICROS;
+        Iterator<Long> times = Stream.concat(
+                        Stream.concat(
+                                        endTimes.reversed().stream().filter(micros -> micros <= maxMicros),
+                                        endTimes.stream().filter(micros -> micros > maxMicros))
+                                .flatMap(endMicros -> LongStream.rangeClosed(0, MAX_STEP_BACK_COUNT)
+                                        .mapToObj(count -> endMicros - count * STEP_BACK_MICROS)),
+                        Stream.of(state.stepMicros()))
+                .filter(micros -> micros >= minMicros && series.findRound(micros) != null)
+                .distinct()
+                .iterator();
         return findExactTarget(series.backupName(), times);
     }
 
-    private CompletableFuture<Optional<Target>> findExactTarget(String backupName, List<Long> times) {
-        return times.isEmpty()
-                ? completedFuture(Optional.empty())
-                : readTarget(backupName, times.getFirst())
+    private CompletableFuture<Optional<Target>> findExactTarget(String backupName, Iterator<Long> times) {
+        return times.hasNext()
+                ? readTarget(backupName, times.next())
                         .thenApply(Optional::of)
                         .exceptionallyCompose(failure -> String.valueOf(BackupException.fromFailure(failure)
                                                 .getMessage())
                                         .endsWith(RangeCut.EARLIER_TIME_ADVICE)
-                                ? findExactTarget(backupName, times.subList(1, times.size()))
-                                : CompletableFuture.failedFuture(failure));
+                                ? findExactTarget(backupName, times)
+                                : CompletableFuture.failedFuture(failure))
+                : completedFuture(Optional.empty());
     }
 }

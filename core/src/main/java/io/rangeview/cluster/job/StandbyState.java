@@ -1,10 +1,13 @@
 package io.rangeview.cluster.job;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch rises with each attempt at a step. A range refuses the images of an earlier attempt once it has seen a later one
  * @param stepMicros the time to which the latest step leads. Some of its rows may be stored, so no later step leads to an earlier time
  * @param sourceSchemaVersion the primary's version of the schema's content
+ * @param load set from the start of a backup's load until the step after it has ended. Meanwhile the rows are of no single time
  * @param problem why the standby does not advance
  */
 public record StandbyState(
@@ -27,12 +31,13 @@ public record StandbyState(
         long stepMicros,
         long sourceSchemaVersion,
         Position position,
+        @Nullable Load load,
         @Nullable Promotion promotion,
         @Nullable String problem) {
 
     /** The phases, in order. */
     public enum Phase {
-        /** Loads the rows of a backup. */
+        /** Replaces all rows with those of a backup: at the start, after a gap, and after a digest mismatch. */
         SEEDING,
         /** Applies a prefix of each range's archive, round by round. */
         FOLLOWING,
@@ -40,7 +45,9 @@ public record StandbyState(
         COMPLETING_BATCHES,
         /** Finishes the range deletes that those entries have begun. */
         COMPLETING_DELETES,
-        PROMOTED
+        PROMOTED,
+        /** The first backup was unusable, so the cluster is an empty primary again. */
+        ABANDONED
     }
 
     /**
@@ -78,19 +85,38 @@ public record StandbyState(
         }
     }
 
+    /**
+     * The load of the backup that the position names.
+     *
+     * @param cause why the rows are replaced; null for the first load
+     * @param loadedRanges the primary's ranges that a new driver skips
+     */
+    public record Load(@Nullable String cause, SortedSet<Integer> loadedRanges) {}
+
     /** An operator's request, which cannot be withdrawn. Without {@code acceptsDataLoss}, the standby has already applied a fence. */
     public record Promotion(boolean acceptsDataLoss) {}
 
     public static StandbyState createInitial(UUID sourceClusterId, long maxLagMillis, String backupName) {
         var position = new Position(backupName, 0, List.of(), Map.of());
-        return new StandbyState(0, sourceClusterId, maxLagMillis, Phase.SEEDING, 0, 0, 0, position, null, null);
+        return new StandbyState(
+                0,
+                sourceClusterId,
+                maxLagMillis,
+                Phase.SEEDING,
+                0,
+                0,
+                0,
+                position,
+                new Load(null, new TreeSet<>()),
+                null,
+                null);
     }
 
     /** Returns the job that a standby runs, or that has promoted the cluster and is still in the history; or null. */
     public static @Nullable Job findJob(List<Job> jobs) {
         return jobs.stream()
                 .filter(job -> job.getKind() == JobKind.STANDBY)
-                .findFirst()
+                .max(Comparator.comparingLong(Job::id))
                 .orElse(null);
     }
 
@@ -112,6 +138,9 @@ public record StandbyState(
         if (lagMillis.isEmpty()) {
             return "The standby has not loaded its backup yet";
         }
+        if (load != null) {
+            return "The standby is reloading its rows, because " + load.cause();
+        }
         return lagMillis.getAsLong() < maxLagMillis
                 ? null
                 : "The standby is " + lagMillis.getAsLong() + " ms behind its primary, and --max-lag is " + maxLagMillis
@@ -129,22 +158,43 @@ public record StandbyState(
                 newStepMicros,
                 newSchemaVersion,
                 position,
+                load,
                 promotion,
                 problem);
     }
 
-    public StandbyState finishStep(Phase nextPhase, Position newPosition) {
+    /** Returns whether the rows may differ from those of the position, so that a promotion needs another step. */
+    public boolean hasUnfinishedStep() {
+        return load != null || stepMicros != position.timeMicros();
+    }
+
+    /** Starts to replace all rows. The position keeps its time, because the backup is of no single time. */
+    public StandbyState startLoad(String backupName, @Nullable String cause) {
+        return withProgress(
+                Phase.SEEDING,
+                new Position(backupName, position.timeMicros(), List.of(), Map.of()),
+                new Load(cause, new TreeSet<>()));
+    }
+
+    /** Also clears the problem. */
+    public StandbyState withProgress(Phase newPhase, Position newPosition, @Nullable Load newLoad) {
         return new StandbyState(
                 revision + 1,
                 sourceClusterId,
                 maxLagMillis,
-                nextPhase,
+                newPhase,
                 epoch,
                 stepMicros,
                 sourceSchemaVersion,
                 newPosition,
+                newLoad,
                 promotion,
                 null);
+    }
+
+    public StandbyState abandonStart(String cause) {
+        return new StandbyState(
+                revision + 1, sourceClusterId, maxLagMillis, Phase.ABANDONED, 0, 0, 0, position, null, null, cause);
     }
 
     public StandbyState withPromotion(Promotion newPromotion) {
@@ -157,6 +207,7 @@ public record StandbyState(
                 stepMicros,
                 sourceSchemaVersion,
                 position,
+                load,
                 newPromotion,
                 null);
     }
@@ -171,6 +222,7 @@ public record StandbyState(
                 stepMicros,
                 sourceSchemaVersion,
                 position,
+                load,
                 promotion,
                 problem);
     }
@@ -185,6 +237,7 @@ public record StandbyState(
                 stepMicros,
                 sourceSchemaVersion,
                 position,
+                load,
                 promotion,
                 newProblem);
     }

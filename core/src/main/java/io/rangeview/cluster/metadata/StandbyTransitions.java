@@ -63,12 +63,16 @@ record StandbyTransitions(MetadataDraft draft) {
             return replaceSchema(draft.schema.withMode(ClusterMode.Kind.PRIMARY, ""));
         }
         Job archive = draft.getMetadata().findArchiveJob();
-        return archive == null
-                ? CommandResult.createRefusal(
-                        "the cluster has no continuous backup; run 'rangeview backup --to LOCATION --continuous' first")
-                : replaceSchema(draft.schema.withMode(
-                        ClusterMode.Kind.FENCED,
-                        requireNonNull(archive.specification().backup()).location()));
+        if (archive == null) {
+            return CommandResult.createRefusal(
+                    "the cluster has no continuous backup; run 'rangeview backup --to LOCATION --continuous' first");
+        }
+        String location = requireNonNull(archive.specification().backup()).location();
+        // A lift voids the fences of one location only.
+        return mode.kind() == ClusterMode.Kind.FENCED && !mode.location().equals(location)
+                ? CommandResult.createRefusal("the cluster is fenced for " + mode.location()
+                        + ", and its continuous backup is at " + location + "; run 'rangeview fence --lift' first")
+                : replaceSchema(draft.schema.withMode(ClusterMode.Kind.FENCED, location));
     }
 
     CommandResult startStandby(MetadataCommand.StartStandby command) {
@@ -80,7 +84,7 @@ record StandbyTransitions(MetadataDraft draft) {
         if (refusal == null
                 && (draft.schema.nextTableId() != Schema.EMPTY.nextTableId()
                         || !draft.schema.keyspaces().isEmpty()
-                        || draft.schema.getMode().version() != 0
+                        || draft.schema.getMode().kind() != ClusterMode.Kind.PRIMARY
                         || draft.jobs.stream()
                                 .anyMatch(job -> job.getKind().hasDriver()
                                         && !job.state().isTerminal()))) {
@@ -119,8 +123,12 @@ record StandbyTransitions(MetadataDraft draft) {
         if (command.roles() != null) {
             draft.roles = List.copyOf(command.roles());
         }
-        if (command.state().phase() == StandbyState.Phase.PROMOTED) {
-            scheduler.endJob(newJob, JobState.DONE, null);
+        boolean isAbandoned = command.state().phase() == StandbyState.Phase.ABANDONED;
+        if (isAbandoned || command.state().phase() == StandbyState.Phase.PROMOTED) {
+            scheduler.endJob(
+                    newJob,
+                    isAbandoned ? JobState.FAILED : JobState.DONE,
+                    command.state().problem());
             replaceSchema(draft.schema.withMode(ClusterMode.Kind.PRIMARY, ""));
         }
         return CommandResult.ACCEPTED;

@@ -6,9 +6,22 @@ import io.rangeview.backup.format.StandbyFiles;
 import io.rangeview.backup.standby.StandbyControl;
 import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.CommandOrigin;
+import io.rangeview.cluster.MetadataCommand;
+import io.rangeview.cluster.job.BackupOptions;
+import io.rangeview.cluster.job.JobKind;
+import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.StandbyState;
+import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.node.NodeOptions;
+import io.rangeview.request.EncodedWrite;
+import io.rangeview.request.ReadResult;
+import io.rangeview.request.WriteKind;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.cluster.ShipmentCluster;
+import io.rangeview.simulation.model.Shipments;
+import io.rangeview.table.command.StandbyImages;
+import io.rangeview.table.row.RowMutation;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -27,19 +40,28 @@ final class StandbyPair {
     private Runnable tickAction = () -> {};
 
     StandbyPair(long seed, int standbyRangeCount) {
-        primary = new ShipmentCluster(
-                seed,
-                new ClusterIdentity(new UUID(0, seed), "primary", 4, 1, 3),
-                NodeOptions.DEFAULT,
-                ShipmentCluster.LARGE_LOG_OPTIONS);
-        standby = ShipmentCluster.createWithoutTable(
-                seed + 1000, new ClusterIdentity(new UUID(1, seed), "standby", standbyRangeCount, 2, 3));
+        this(
+                new ShipmentCluster(
+                        seed,
+                        new ClusterIdentity(new UUID(0, seed), "primary", 4, 1, 3),
+                        NodeOptions.DEFAULT,
+                        ShipmentCluster.LARGE_LOG_OPTIONS),
+                ShipmentCluster.createWithoutTable(
+                        seed + 1000, new ClusterIdentity(new UUID(1, seed), "standby", standbyRangeCount, 2, 3)));
+    }
+
+    /** It fills {@code primary} and starts its archive, unless it has one. */
+    StandbyPair(ShipmentCluster primary, ShipmentCluster standby) {
+        this.primary = primary;
+        this.standby = standby;
         standby.getCluster()
                 .getBackupStorage()
                 .shareFilesOf(primary.getCluster().getBackupStorage());
-        primary.createView(ShipmentCluster.DRIVER_VIEW);
-        primary.writeRows(primary.getMachine(0), 40, 1, 2000);
-        ArchiveFixtures.startArchive(primary);
+        if (BackupFixtures.getMetadata(primary).findArchiveJob() == null) {
+            primary.createView(ShipmentCluster.DRIVER_VIEW);
+            primary.writeRows(primary.getMachine(0), 40, 1, 2000);
+            ArchiveFixtures.startArchive(primary);
+        }
     }
 
     /** {@code action} runs every 20 ms of simulated time. */
@@ -66,7 +88,7 @@ final class StandbyPair {
 
     /** Returns the time whose state the standby has. */
     long promoteStandby(boolean acceptsDataLoss) {
-        while (!runRequest(standby, control -> control.requestPromotion(acceptsDataLoss))) {
+        while (!runRequest(standby, control -> control.requestPromotion(acceptsDataLoss, getNowNanos()))) {
             runFor(Duration.ofMillis(500));
         }
         waitUntil(() -> getState().phase() == StandbyState.Phase.PROMOTED);
@@ -79,12 +101,51 @@ final class StandbyPair {
     }
 
     <T> T runRequest(ShipmentCluster cluster, Function<StandbyControl, CompletableFuture<T>> request) {
-        CompletableFuture<T> future = cluster.call(
+        CompletableFuture<T> future = startRequest(cluster, request);
+        waitUntil(future::isDone);
+        return future.join();
+    }
+
+    static <T> CompletableFuture<T> startRequest(
+            ShipmentCluster cluster, Function<StandbyControl, CompletableFuture<T>> request) {
+        return cluster.call(
                 cluster.getMachine(0),
                 node -> request.apply(new StandbyControl(
                         node.getDatabase(), cluster.getCluster().getBackupStorage(), CommandOrigin.INTERNAL)));
-        waitUntil(future::isDone);
-        return future.join();
+    }
+
+    void assertEqualRows() {
+        assertThat(BackupFixtures.describeRows(standby, "shipments"))
+                .isNotEmpty()
+                .isEqualTo(BackupFixtures.describeRows(primary, "shipments"));
+        standby.assertViewEqualsBase();
+    }
+
+    /** Stops the archive, runs {@code action}, and starts another archive. */
+    void causeGap(Runnable action) {
+        long archiveJobId = BackupFixtures.getMetadata(primary).findArchiveJob().id();
+        BackupFixtures.submitCommand(primary, new MetadataCommand.SetJobState(archiveJobId, JobState.CANCELLED));
+        runFor(Duration.ofSeconds(15));
+        action.run();
+        BackupFixtures.startJob(
+                primary, JobKind.ARCHIVE, BackupOptions.createForBackup(ArchiveFixtures.LOCATION, "", 0));
+    }
+
+    /** Deletes the standby's first row of partition {@code id} with an image of {@code epoch}, as a stale driver or a loss would. */
+    void deleteStandbyRow(int id, long epoch) {
+        byte[] key = RowKeys.encodeRowKey(Shipments.TABLE, List.of(Values.encodeInt(id)), List.of(Values.encodeInt(0)));
+        int range = BackupFixtures.getMetadata(standby).getLayout().getRange(RowKeys.getToken(key));
+        var images =
+                new StandbyImages(epoch, List.of(RowMutation.createDelete(key, List.of())), null, List.of(), List.of());
+        standby.waitFor(standby.call(
+                standby.getMachine(0),
+                node -> ((ClusterDatabase) node.getDatabase())
+                        .writeRestoredRows(range, new EncodedWrite(WriteKind.STANDBY_IMAGES, 0, images.toBytes()))
+                        .thenApply(_ -> true)));
+    }
+
+    ReadResult readStandbyRows() {
+        return standby.waitFor(standby.startRead(standby.getMachine(0), Shipments.TABLE, 0, false));
     }
 
     void runFor(Duration duration) {

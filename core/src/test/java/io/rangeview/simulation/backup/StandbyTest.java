@@ -15,11 +15,8 @@ import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
-import io.rangeview.coordinator.ClusterDatabase;
-import io.rangeview.request.EncodedWrite;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
-import io.rangeview.request.WriteKind;
 import io.rangeview.request.WriteTimestamp;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -28,8 +25,6 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.archive.ArchivedChange;
-import io.rangeview.table.command.StandbyImages;
-import io.rangeview.table.row.RowMutation;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -43,7 +38,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -219,38 +213,6 @@ class StandbyTest {
         pair.promoteStandby(false);
         assertThat(describeRows(pair.standby, "shipments")).isEqualTo(describeRows(primary, "shipments"));
         pair.standby.assertViewEqualsBase();
-    }
-
-    @Test
-    void reportsRowsThatDifferFromPrimary() {
-        var pair = new StandbyPair(1, 4);
-        pair.startStandby();
-        Machine machine = pair.standby.getMachine(0);
-        byte[] key = RowKeys.encodeRowKey(Shipments.TABLE, List.of(Values.encodeInt(1)), List.of(Values.encodeInt(0)));
-        int range = BackupFixtures.getMetadata(pair.standby).getLayout().getRange(RowKeys.getToken(key));
-        LongFunction<CompletableFuture<Boolean>> deleteRow = epoch -> pair.standby.call(
-                machine,
-                node -> ((ClusterDatabase) node.getDatabase())
-                        .writeRestoredRows(
-                                range,
-                                new EncodedWrite(
-                                        WriteKind.STANDBY_IMAGES,
-                                        0,
-                                        new StandbyImages(
-                                                        epoch,
-                                                        List.of(RowMutation.createDelete(key, List.of())),
-                                                        null,
-                                                        List.of(),
-                                                        List.of())
-                                                .toBytes()))
-                        .thenApply(_ -> true));
-        assertThatThrownBy(() -> pair.standby.waitFor(deleteRow.apply(0)))
-                .hasMessageContaining("beyond the standby's epoch 0");
-
-        pair.standby.waitFor(deleteRow.apply(pair.getState().epoch()));
-        pair.waitUntil(() -> pair.getState().problem() != null);
-
-        assertThat(pair.getState().problem()).contains("the digest of table freight.shipments differs");
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
 import io.rangeview.request.RequestException;
+import io.rangeview.schema.ClusterMode;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.Table;
@@ -244,6 +245,13 @@ public final class Clients {
                 && cluster.getLatestMetadata().schema().findTable(table.id()) == null;
     }
 
+    /** A fence makes the plans stale, and then refuses their writes. */
+    private boolean isCausedByFence(RequestException failure) {
+        return cluster.getLatestMetadata().schema().getMode().kind() == ClusterMode.Kind.FENCED
+                && (failure.getKind() == RequestException.Kind.STALE_SCHEMA
+                        || failure.getMessage().contains("is fenced"));
+    }
+
     /** After a TRUNCATE, such a write would be lost, and such a read would return removed rows. */
     private void checkNotDropped(Table table, long startNanos) {
         if (cluster.wasDroppedBefore(table.id(), startNanos)) {
@@ -306,7 +314,7 @@ public final class Clients {
         if (!(cause instanceof RequestException failure)) {
             throw new AssertionError(request.description() + " failed with another exception type", cause);
         }
-        if (handler.handleFailure(failure)) {
+        if (handler.handleFailure(failure) || isCausedByFence(failure)) {
             return;
         }
         failureCount++;

@@ -70,6 +70,7 @@ final class ClusterSimulation {
     private final @Nullable ExpiryClients expiryClients;
     private final @Nullable CutClient cutClient;
     private final @Nullable TotalsClients totalsClients;
+    private @Nullable StandbyRun standby;
     private int chunkDivisor;
 
     ClusterSimulation(Scenario scenario, long seed) {
@@ -137,6 +138,9 @@ final class ClusterSimulation {
         try {
             try {
                 startCluster();
+                if (standby != null) {
+                    standby.startStandby();
+                }
                 runFaults();
                 checkConvergence();
             } finally {
@@ -154,6 +158,12 @@ final class ClusterSimulation {
                         .sum(),
                 cluster.getHistories().stream().mapToLong(History::getReadCount).sum(),
                 clients.getFailureCount());
+    }
+
+    /** Adds a {@link StandbyRun}. It changes the schedule, so a run must ask for it. */
+    StandbyRun addStandby() {
+        standby = new StandbyRun(cluster, scenario == Scenario.OVERRIDE);
+        return standby;
     }
 
     SimulatedCluster getCluster() {
@@ -281,6 +291,9 @@ final class ClusterSimulation {
     }
 
     private void checkConvergence() {
+        if (standby != null) {
+            standby.finishPromotion();
+        }
         clients.stop();
         pagingClient.stop();
         if (streamClients != null) {
@@ -346,8 +359,12 @@ final class ClusterSimulation {
         }
         checkGarbageCollection();
         MemoryChecker.checkAccountsReturnToZero(cluster, RECOVERY_TIMEOUT);
-        if (transactionClients != null && scenario != Scenario.OVERRIDE) {
+        // That check restores backups, which a fenced cluster refuses.
+        if (transactionClients != null && scenario != Scenario.OVERRIDE && standby == null) {
             transactionClients.checkHistory();
+        }
+        if (standby != null) {
+            standby.checkRows();
         }
     }
 
@@ -412,12 +429,13 @@ final class ClusterSimulation {
         String location = simulator.getCurrentAddress() == null ? "" : " on " + simulator.getCurrentAddress();
         return String.format(
                 Locale.ROOT,
-                "replay with: scripts/simulate --scenario %s --seed %d%s%nat %.6f s%s: %s",
+                "replay with: scripts/simulate --scenario %s --seed %d%s%s%nat %.6f s%s: %s",
                 scenario.name().toLowerCase(Locale.ROOT),
                 simulator.getSeed(),
                 workload == Workload.SHIPMENTS
                         ? ""
                         : " --workload " + workload.name().toLowerCase(Locale.ROOT),
+                standby == null ? "" : " --standby true",
                 simulator.getNowNanos() / 1e9,
                 location,
                 failure);

@@ -52,7 +52,7 @@ final class FaultSchedule {
         this.random = simulator.getRandom().split();
         this.operator = new Operator(cluster);
         this.replicaFaults = new ReplicaFaults(cluster);
-        this.faults = scenario.drawFaults(random);
+        this.faults = new ArrayList<>(scenario.drawFaults(random));
         this.meanGapNanos = simulator.drawDelayNanos(500 * MILLISECOND, 4_000 * MILLISECOND);
     }
 
@@ -119,6 +119,10 @@ final class FaultSchedule {
             activeFaultCount--;
             recovery.run();
         });
+    }
+
+    void excludeSchemaChanges() {
+        faults.removeAll(List.of(Fault.SCHEMA_CHANGE, Fault.TABLE_CHANGE));
     }
 
     /** Causes no more faults. */

@@ -22,6 +22,8 @@ public final class MemoryBackupStorage implements BackupStorage {
     private final List<String> readFileNames = new ArrayList<>();
     private final Simulator simulator;
     private long latencyNanos;
+    private String slowPrefix = "";
+    private long slowLatencyNanos;
     private boolean isFailing;
     private Consumer<String> listListener = _ -> {};
 
@@ -36,6 +38,12 @@ public final class MemoryBackupStorage implements BackupStorage {
 
     public void setLatency(Duration latency) {
         latencyNanos = latency.toNanos();
+    }
+
+    /** Adds {@code latency} to each read of a file below {@code directory}. */
+    public void setLatencyOfDirectory(String directory, Duration latency) {
+        slowPrefix = directory + "/";
+        slowLatencyNanos = latency.toNanos();
     }
 
     public void setFailing(boolean isNowFailing) {
@@ -75,7 +83,8 @@ public final class MemoryBackupStorage implements BackupStorage {
     public CompletableFuture<byte[]> readFile(String location, String name) {
         readFileNames.add(name);
         return files.containsKey(name)
-                ? startCall().thenCombine(CompletableFuture.completedFuture(files.get(name)), (_, file) -> file)
+                ? startCall(name.startsWith(slowPrefix) ? slowLatencyNanos : 0)
+                        .thenCombine(CompletableFuture.completedFuture(files.get(name)), (_, file) -> file)
                 : CompletableFuture.failedFuture(BackupException.createInvalid(name + " is missing"));
     }
 
@@ -102,12 +111,16 @@ public final class MemoryBackupStorage implements BackupStorage {
     }
 
     private CompletableFuture<Boolean> startCall() {
+        return startCall(0);
+    }
+
+    private CompletableFuture<Boolean> startCall(long addedNanos) {
         if (isFailing) {
             return CompletableFuture.failedFuture(
                     new BackupException(BackupException.Kind.STORAGE, "injected failure"));
         }
         CompletableFuture<Boolean> future = new CompletableFuture<>();
-        simulator.schedule(latencyNanos, () -> future.complete(true));
+        simulator.schedule(latencyNanos + addedNanos, () -> future.complete(true));
         return future;
     }
 }

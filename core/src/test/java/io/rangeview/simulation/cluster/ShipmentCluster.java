@@ -104,14 +104,12 @@ public final class ShipmentCluster {
     }
 
     public static ShipmentCluster createWithoutTable(long seed, ClusterIdentity identity) {
+        return createWithoutTable(seed, identity, FeatureVersions.SUPPORTED.latest());
+    }
+
+    public static ShipmentCluster createWithoutTable(long seed, ClusterIdentity identity, int featureVersion) {
         return new ShipmentCluster(
-                seed,
-                identity,
-                NodeOptions.DEFAULT,
-                LARGE_LOG_OPTIONS,
-                SiteLayout.ONE_SITE,
-                FeatureVersions.SUPPORTED.latest(),
-                false);
+                seed, identity, NodeOptions.DEFAULT, LARGE_LOG_OPTIONS, SiteLayout.ONE_SITE, featureVersion, false);
     }
 
     private ShipmentCluster(
@@ -178,6 +176,22 @@ public final class ShipmentCluster {
 
     public Machine getMachine(int index) {
         return getMachines().get(index);
+    }
+
+    /** Restarts one node after another with the latest feature version, and finalizes that. */
+    public void upgradeNodes() {
+        int version = FeatureVersions.SUPPORTED.latest();
+        cluster.setLatestFeatureVersion(version);
+        for (Machine machine : getMachines()) {
+            machine.stop();
+            machine.start();
+            waitUntilHealthy();
+        }
+        waitFor(call(
+                getMachine(0), node -> node.getMetadataService().submit(new MetadataCommand.FinalizeUpgrade(version))));
+        waitUntil(
+                "version " + version + " is active",
+                () -> cluster.getLatestMetadata().features().activeVersion() == version);
     }
 
     /** Commits {@code view}, without waiting for its build. */

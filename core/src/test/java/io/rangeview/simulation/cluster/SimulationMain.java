@@ -19,15 +19,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The program behind scripts/simulate: it replays one seed with its log, or runs many seeds on many threads. */
 final class SimulationMain {
     private static final String USAGE = """
-            usage: scripts/simulate --scenario NAME --seed N [--workload NAME] [--log-level debug]
-                   scripts/simulate [--scenario NAME] [--workload shipments|ledger|transactions|counters|indexes|stream|archive|pipelines|expiries|cuts|totals] [--first-seed N] [--count N] [--threads N]""";
-    private static final Set<String> OPTION_NAMES =
-            Set.of("--scenario", "--workload", "--seed", "--log-level", "--first-seed", "--count", "--threads");
+            usage: scripts/simulate --scenario NAME --seed N [--workload NAME] [--standby true] [--log-level debug]
+                   scripts/simulate [--scenario NAME] [--workload shipments|ledger|transactions|counters|indexes|stream|archive|pipelines|expiries|cuts|totals] [--standby true|false] [--first-seed N] [--count N] [--threads N]""";
+    private static final Set<String> OPTION_NAMES = Set.of(
+            "--scenario", "--workload", "--standby", "--seed", "--log-level", "--first-seed", "--count", "--threads");
+
+    private static final int STANDBY_SEED_INTERVAL = 8;
 
     private final LongAdder runCount = new LongAdder();
     private final LongAdder failedRunCount = new LongAdder();
@@ -62,6 +65,9 @@ final class SimulationMain {
         if (options.containsKey("--seed")) {
             ClusterSimulation simulation = new ClusterSimulation(
                     scenarios.getFirst(), workloads.getFirst(), Long.parseLong(options.get("--seed")));
+            if (Boolean.parseBoolean(options.get("--standby"))) {
+                simulation.addStandby();
+            }
             printLog(
                     rootLogger,
                     options.getOrDefault("--log-level", "info"),
@@ -96,7 +102,11 @@ final class SimulationMain {
                 executor.execute(() -> {
                     for (long seed = nextSeed.getAndIncrement(); seed < endSeed; seed = nextSeed.getAndIncrement()) {
                         Selection selection = selectRun(scenarios, workloads, seed);
-                        runSeed(selection.scenario(), selection.workload(), seed);
+                        runSeed(
+                                selection.scenario(),
+                                selection.workload(),
+                                seed,
+                                hasStandby(selection, seed, options.get("--standby")));
                     }
                 });
             }
@@ -113,9 +123,21 @@ final class SimulationMain {
         return failedRunCount.sum() == 0;
     }
 
-    private void runSeed(Scenario scenario, Workload workload, long seed) {
+    /** Without {@code option}, it draws a standby for one seed in {@link #STANDBY_SEED_INTERVAL}. Some workloads use the backup location themselves. */
+    private static boolean hasStandby(Selection selection, long seed, @Nullable String option) {
+        return selection.workload() != Workload.ARCHIVE
+                && !selection.scenario().isLarge()
+                && (option == null
+                        ? new SplittableRandom(~seed).nextInt(STANDBY_SEED_INTERVAL) == 0
+                        : Boolean.parseBoolean(option));
+    }
+
+    private void runSeed(Scenario scenario, Workload workload, long seed, boolean hasStandby) {
         runCount.increment();
         ClusterSimulation simulation = new ClusterSimulation(scenario, workload, seed);
+        if (hasStandby) {
+            simulation.addStandby();
+        }
         try {
             ClusterSimulation.Result result = simulation.run();
             writeCount.add(result.writeCount());

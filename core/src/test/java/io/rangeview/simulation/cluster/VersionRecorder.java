@@ -82,6 +82,7 @@ public final class VersionRecorder {
             simulation.run();
         }
         recordFencedSurvivors();
+        recordStandbys();
         ShipmentCluster cluster = new ShipmentCluster(1, 4);
         observeCluster(cluster.getCluster());
         MessageFuzzTest.causeTrafficOnEveryChannel(cluster, new SplittableRandom(1));
@@ -121,6 +122,16 @@ public final class VersionRecorder {
         for (long seed = 0; seed < 2; seed++) {
             ClusterSimulation simulation = new ClusterSimulation(Scenario.FENCED_SURVIVORS, Workload.LEDGER, seed);
             observeCluster(simulation.getCluster());
+            simulation.run();
+        }
+    }
+
+    /** A switchover and a failover. */
+    private void recordStandbys() {
+        for (long seed = 0; seed < 2; seed++) {
+            ClusterSimulation simulation = new ClusterSimulation(Scenario.CRASHES, Workload.LEDGER, seed);
+            observeCluster(simulation.getCluster());
+            observeCluster(simulation.addStandby().getCluster());
             simulation.run();
         }
     }

@@ -16,6 +16,7 @@ import java.net.HttpURLConnection;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** Starts and promotes a standby, and fences a primary. Every method blocks. */
@@ -43,7 +44,9 @@ record StandbyOperations(AdministeredNode node, MetadataAccess metadataAccess) {
     }
 
     StandbyStatus promoteStandby(StandbyRequest.Promote request) {
-        awaitRequest(createControl().requestPromotion(request.acceptDataLoss()));
+        awaitRequest(createControl()
+                .requestPromotion(
+                        request.acceptDataLoss(), ThreadLocalRandom.current().nextLong()));
         return getStatus();
     }
 

@@ -93,9 +93,9 @@ function createStandbyCard({state, lag_seconds: lagSeconds, max_lag_seconds: max
   if (state === 'FENCED') {
     return createCard('Writes', 'stale', 'Fenced', ['Refused until a lift']);
   }
-  const colourClass = problem !== null || lagSeconds >= maxLagSeconds ? 'stale' : 'fresh';
+  const colourClass = problem !== null || state === 'RELOADING' || lagSeconds >= maxLagSeconds ? 'stale' : 'fresh';
   return createCard('Standby lag', colourClass, formatDuration(lagSeconds * 1000), [
-    state === 'SEEDING' && 'Loading the backup',
+    (state === 'SEEDING' || state === 'RELOADING') && 'Loading a backup',
     problem,
   ]);
 }
