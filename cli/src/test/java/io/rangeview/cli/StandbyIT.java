@@ -59,7 +59,7 @@ class StandbyIT {
     private static final String LARGE_ROW_SCHEMA = """
             CREATE KEYSPACE freight WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3};
             USE freight;
-            CREATE TABLE scans (id int PRIMARY KEY, depot int, gate int, front blob, back blob);
+            CREATE TABLE scans (id int PRIMARY KEY, depot int, gate int, a blob, b blob, c blob, d blob, e blob, f blob, g blob, h blob);
             CREATE MATERIALIZED VIEW scans_by_depot AS SELECT * FROM scans WHERE depot IS NOT NULL PRIMARY KEY (depot, gate, id);
             CREATE MATERIALIZED VIEW scan_totals AS SELECT depot, count(*) AS scan_count, sum(gate) AS gates FROM scans
               WHERE depot IS NOT NULL GROUP BY depot PRIMARY KEY (depot)""";
@@ -162,8 +162,8 @@ class StandbyIT {
     @Test
     void followsRowsNearLimitRestoreAndExpiries() throws Exception {
         String location = directory.toString();
-        try (var primary = ProcessCluster.startCluster("primary", 3, 4, "--set=memory=1g");
-                var standby = ProcessCluster.startCluster("standby", 3, 8, "--set=memory=1g");
+        try (var primary = ProcessCluster.startCluster("primary", 3, 4);
+                var standby = ProcessCluster.startCluster("standby", 3, 8);
                 CqlSession primarySession = primary.openSession()) {
             executeScript(primarySession, LARGE_ROW_SCHEMA);
             writeLargeRow(primarySession, 1);
@@ -220,12 +220,13 @@ class StandbyIT {
                     .isNotZero();
             standby.runCommand("standby", "start", "--from", location, standbyOption)
                     .assertSuccess();
+            String certificateOption = "--trusted-certificate=" + standby.getClusterDirectory().resolve("ca.crt");
             Path passwordFile =
                     Files.writeString(Files.createTempFile(standby.getDirectory(), "role", ""), "former-password");
 
             standby.runCommand(
                             "shell",
-                            standbyOption,
+                            certificateOption,
                             "--username=former",
                             "--password-file=" + passwordFile,
                             "-e",
@@ -235,7 +236,7 @@ class StandbyIT {
                             "standby",
                             "promote",
                             "--accept-data-loss",
-                            standbyOption,
+                            certificateOption,
                             "--username=former",
                             "--password-file=" + passwordFile)
                     .assertFailure(1, "former");
@@ -250,10 +251,10 @@ class StandbyIT {
         }
     }
 
-    /** The row has 99% of the limit, and takes two statements. */
+    /** The row has 99% of the limit, and exceeds the request size of these nodes. */
     private static void writeLargeRow(CqlSession session, int id) {
-        for (String column : List.of("front", "back")) {
-            byte[] value = new byte[(8 << 20) - (64 << 10)];
+        for (String column : List.of("a", "b", "c", "d", "e", "f", "g", "h")) {
+            byte[] value = new byte[(2 << 20) - (16 << 10)];
             new Random(id).nextBytes(value);
             session.execute("UPDATE scans SET depot = 1, " + column + " = ? WHERE id = " + id, ByteBuffer.wrap(value));
         }

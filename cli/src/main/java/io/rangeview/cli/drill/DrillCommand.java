@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             FailoverDrillCommand.class,
             ResizeDrillCommand.class,
             HotPartitionDrillCommand.class,
-            BackupDrillCommand.class
+            BackupDrillCommand.class,
+ StandbyDrillCommand.class
         })
 public final class DrillCommand {}

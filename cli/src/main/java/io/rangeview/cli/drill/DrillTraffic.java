@@ -112,6 +112,10 @@ public final class DrillTraffic implements AutoCloseable {
                 "the checker found " + workload.getViolations().examples());
     }
 
+    void stopTraffic() {
+ workload.stopTraffic();
+ }
+
     void changeSchema(String cql) {
         workload.changeSchema(cql);
     }

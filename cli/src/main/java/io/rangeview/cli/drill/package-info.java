@@ -18,6 +18,10 @@
  *       <td>Backs up, also while the metadata leader is killed, and restores into a new cluster
  *       <td>The copy has every write acknowledged before the backup, none that was sent after it, and views equal to
  *       its table. {@code --restore-stale-backup} makes that fail
+ *   <tr><td>{@code drill standby [--events switchover,failover] [--outage-seconds 30] [--standby-cpus LIST]}
+ *       <td>Starts a standby with twice the ranges, pauses it, kills one of its nodes, and promotes it
+ *       <td>A switchover loses nothing, and pauses the writes for under a minute. A failover takes under five minutes, and
+ *       has every write that was acknowledged by its time, which is at most 30 s old. The views equal their table
  *   <tr><td>{@code drill hot-partitions [--hub-rows 10000000] [--buckets 8] [--closure-concurrency 1024]}
  *       <td>Pages through a huge and a hot depot, and empties the huge one
  *       <td>No failed read

@@ -29,6 +29,15 @@ public final class FenceCommand extends BaseCommand {
             getOutput().println(client.connectToLiveNode().liftFence().message());
             return ExitCode.OK;
         }
+        fenceCluster(client);
+        getOutput()
+                .println(
+                        "The cluster is fenced, and its last write is archived. Run 'rangeview standby promote' on the standby.");
+        return ExitCode.OK;
+    }
+
+    /** Returns once the last write is archived. */
+    public static void fenceCluster(ClusterClient client) throws InterruptedException {
         StandbyRequest.Fence fence = client.connectToLiveNode().startFence();
         client.waitForValue(
                 "the last write is archived",
@@ -37,9 +46,5 @@ public final class FenceCommand extends BaseCommand {
                 progress -> progress.archived()
                         ? Optional.empty()
                         : Optional.of("the cluster is fenced, and its archive has not reached the fence"));
-        getOutput()
-                .println(
-                        "The cluster is fenced, and its last write is archived. Run 'rangeview standby promote' on the standby.");
-        return ExitCode.OK;
     }
 }

@@ -1,5 +1,6 @@
 package io.rangeview.cli.standby;
 
+import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.admin.StandbyRequest;
 import io.rangeview.admin.StandbyStatus;
 import io.rangeview.cli.command.BaseCommand;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "promote", description = "Make the standby a primary, once 'fence' has stopped the former one.")
-final class StandbyPromoteCommand extends BaseCommand {
+public final class StandbyPromoteCommand extends BaseCommand {
     @Option(
             names = "--accept-data-loss",
             description = "Promote without a fence, and lose the writes that the archive lacks.")
@@ -25,18 +26,21 @@ final class StandbyPromoteCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var request = new StandbyRequest.Promote(acceptsDataLoss);
-        StandbyStatus status = connection
-                .createClusterClient()
-                .waitForValue(
-                        "the standby is promoted",
-                        Poller.NO_TIMEOUT,
-                        client -> client.connectToLiveNode().promoteStandby(request),
-                        StandbyPromoteCommand::findPendingReason);
+        StandbyStatus status = promoteStandby(connection.createClusterClient(), acceptsDataLoss);
         getOutput()
                 .println("The cluster is " + status.describeState()
                         + ". Point the clients at it, and back it up to a new location.");
         return ExitCode.OK;
+    }
+
+    /** Returns once the cluster accepts writes. */
+    public static StandbyStatus promoteStandby(ClusterClient client, boolean acceptsDataLoss) throws InterruptedException {
+        var request = new StandbyRequest.Promote(acceptsDataLoss);
+        return client.waitForValue(
+                "the standby is promoted",
+                Poller.NO_TIMEOUT,
+                current -> current.connectToLiveNode().promoteStandby(request),
+                StandbyPromoteCommand::findPendingReason);
     }
 
     private static Optional<String> findPendingReason(StandbyStatus status) {
