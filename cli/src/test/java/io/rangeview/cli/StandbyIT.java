@@ -220,7 +220,8 @@ class StandbyIT {
                     .isNotZero();
             standby.runCommand("standby", "start", "--from", location, standbyOption)
                     .assertSuccess();
-            String certificateOption = "--trusted-certificate=" + standby.getClusterDirectory().resolve("ca.crt");
+            String certificateOption =
+                    "--trusted-certificate=" + standby.getClusterDirectory().resolve("ca.crt");
             Path passwordFile =
                     Files.writeString(Files.createTempFile(standby.getDirectory(), "role", ""), "former-password");
 

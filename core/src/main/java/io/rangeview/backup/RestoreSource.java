@@ -3,6 +3,7 @@ package io.rangeview.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.Manifest;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,14 +77,26 @@ public record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> im
 
     /** The files that it reads never change, so every phase gets the same result, unless nodes of another release select the entries. */
     public static CompletableFuture<RestoreSource> readSource(Driver driver) {
+        return readSource(driver, _ -> ArchiveSegment.START_ID);
+    }
+
+    /**
+     * @param appliedSegmentIds by range, as in {@link Task.FindCut}. The result can have the backup's schema instead of one that those segments have
+     */
+    public static CompletableFuture<RestoreSource> readSource(Driver driver, IntToLongFunction appliedSegmentIds) {
         BackupOptions options = driver.getOptions();
         return driver.readManifest(options.backupName())
                 .thenCompose(manifest -> options.restoreTimeMicros() == 0
                         ? completedFuture(
                                 new RestoreSource(manifest.schema(), manifest.roles(), manifest.ranges(), List.of()))
                         : driver.listRounds(options.backupName())
-                                .thenCompose(series ->
-                                        findCuts(driver, manifest, series, Selection.createEmpty(driver), 1)));
+                                .thenCompose(series -> findCuts(
+                                        driver,
+                                        manifest,
+                                        series,
+                                        appliedSegmentIds,
+                                        Selection.createEmpty(driver),
+                                        1)));
     }
 
     /** Identifies the selected entries and the schema. It is null for a backup alone. */
@@ -120,7 +134,12 @@ public record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> im
     }
 
     private static CompletableFuture<RestoreSource> findCuts(
-            Driver driver, Manifest manifest, ArchiveSeries series, Selection selection, int iteration) {
+            Driver driver,
+            Manifest manifest,
+            ArchiveSeries series,
+            IntToLongFunction appliedSegmentIds,
+            Selection selection,
+            int iteration) {
         long timeMicros = driver.getOptions().restoreTimeMicros();
         Instant time = Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS);
         if (selection.transactionMicros() > timeMicros + RangeCut.MAX_PREPARE_DELAY_MICROS) {
@@ -136,20 +155,21 @@ public record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> im
                     + time + RangeCut.EARLIER_TIME_ADVICE);
         }
         return driver.readJsonFile(roundName.getFileName(series.backupName()), ArchiveSeries.Round.class)
-                .thenCompose(round -> runCutTasks(driver, round, selection).thenCompose(cuts -> {
-                    Selection newSelection = selection.addTransactions(cuts, iteration == 1);
-                    return !newSelection.equals(selection)
-                            ? findCuts(driver, manifest, series, newSelection, iteration + 1)
-                            : readSchema(driver, manifest, cuts)
-                                    .thenCombine(
-                                            readRoles(driver, round),
-                                            (schema, roles) ->
-                                                    new RestoreSource(schema, roles, manifest.ranges(), cuts));
-                }));
+                .thenCompose(round -> runCutTasks(driver, round, appliedSegmentIds, selection)
+                        .thenCompose(cuts -> {
+                            Selection newSelection = selection.addTransactions(cuts, iteration == 1);
+                            return !newSelection.equals(selection)
+                                    ? findCuts(driver, manifest, series, appliedSegmentIds, newSelection, iteration + 1)
+                                    : readSchema(driver, manifest, cuts)
+                                            .thenCombine(
+                                                    readRoles(driver, round),
+                                                    (schema, roles) ->
+                                                            new RestoreSource(schema, roles, manifest.ranges(), cuts));
+                        }));
     }
 
     private static CompletableFuture<List<RangeCut>> runCutTasks(
-            Driver driver, ArchiveSeries.Round round, Selection selection) {
+            Driver driver, ArchiveSeries.Round round, IntToLongFunction appliedSegmentIds, Selection selection) {
         BackupOptions options = driver.getOptions();
         return new RangeTasks(
                         driver.withSeparateProgress(),
@@ -162,7 +182,8 @@ public record RestoreSource(Schema schema, List<Role> roles, List<RangeImage> im
                                 options.restoreTimeMicros(),
                                 selection.transactionMicros(),
                                 selection.outlierMicros(),
-                                selection.followsClockStep()),
+                                selection.followsClockStep(),
+                                appliedSegmentIds.applyAsLong(range)),
                         true)
                 .runTasks()
                 .thenApply(results -> results.values().stream()

@@ -15,6 +15,7 @@ import io.rangeview.coordinator.ClusterDatabase;
 import io.rangeview.coordinator.migration.FormatUpgrader;
 import io.rangeview.flow.HealthDirectory;
 import io.rangeview.flow.MaintenanceBucket;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.flow.MemoryQueue;
 import io.rangeview.flow.MinimumRates;
 import io.rangeview.job.JobRunner;
@@ -229,7 +230,8 @@ final class NodeAssembler implements ViewReplicaControl {
                 environment.disk(),
                 faults,
                 metadataService,
-                database);
+                database,
+                MaintenancePriority.REBUILD);
         var backupTasks = new TaskExecutor(
                 backupEnvironment,
                 new LocalReplicas(firstShard.getRuntime(), createCalls(firstShard, Shard::getReplicas)));

@@ -11,6 +11,6 @@ import picocli.CommandLine.Command;
             ResizeDrillCommand.class,
             HotPartitionDrillCommand.class,
             BackupDrillCommand.class,
- StandbyDrillCommand.class
+            StandbyDrillCommand.class
         })
 public final class DrillCommand {}

@@ -113,8 +113,8 @@ public final class DrillTraffic implements AutoCloseable {
     }
 
     void stopTraffic() {
- workload.stopTraffic();
- }
+        workload.stopTraffic();
+    }
 
     void changeSchema(String cql) {
         workload.changeSchema(cql);

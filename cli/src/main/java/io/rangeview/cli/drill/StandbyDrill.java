@@ -1,36 +1,38 @@
 package io.rangeview.cli.drill;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.admin.BackupRequest;
+import io.rangeview.admin.JobStatus;
+import io.rangeview.admin.StandbyRequest;
+import io.rangeview.admin.StandbyStatus;
+import io.rangeview.bench.checker.RestoreChecker;
 import io.rangeview.cli.chaos.ChaosCluster;
 import io.rangeview.cli.client.ClusterClient;
-import io.rangeview.cli.command.CommandException;
-import io.rangeview.cli.local.Directories;
-import java.time.Duration;
-import io.rangeview.cli.standby.FenceCommand;
-import java.io.IOException;
-import java.time.Instant;
 import io.rangeview.cli.client.JobReports;
-import java.util.List;
+import io.rangeview.cli.command.CommandException;
+import io.rangeview.cli.console.Poller;
+import io.rangeview.cli.local.Directories;
 import io.rangeview.cli.local.LocalNode;
+import io.rangeview.cli.standby.FenceCommand;
+import io.rangeview.cli.standby.StandbyPromoteCommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.nio.file.Path;
-import io.rangeview.cli.console.Poller;
-import io.rangeview.bench.checker.RestoreChecker;
-import io.rangeview.cli.standby.StandbyPromoteCommand;
-import io.rangeview.admin.StandbyRequest;
-import io.rangeview.admin.StandbyStatus;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
-import io.rangeview.admin.JobStatus;
 
 /**
  * Starts a standby under load, restarts one of its nodes, and lets it catch up after an outage. It then promotes the standby while the load goes on, and
  * compares it with the client's record.
  */
-record StandbyDrill(Event event, ClusterFactory standbyFactory, Duration outageDuration) implements TrafficDrillCommand.TrafficDrill {
+record StandbyDrill(Event event, ClusterFactory standbyFactory, Duration outageDuration)
+        implements TrafficDrillCommand.TrafficDrill {
     private static final Duration MAX_WRITE_PAUSE = Duration.ofMinutes(1);
     private static final Duration MAX_FAILOVER_DURATION = Duration.ofMinutes(5);
     private static final Duration MAX_LOSS = Duration.ofSeconds(30);
@@ -55,15 +57,18 @@ record StandbyDrill(Event event, ClusterFactory standbyFactory, Duration outageD
     }
 
     @Override
-    public void runSteps(ChaosCluster primary, DrillTraffic traffic, DrillReport report) throws IOException, InterruptedException {
+    public void runSteps(ChaosCluster primary, DrillTraffic traffic, DrillReport report)
+            throws IOException, InterruptedException {
         Path location = primary.getDirectory().toAbsolutePath().resolve("backups");
         report.printProgress("Starting a continuous backup to " + location);
         ClusterClient client = primary.createClient();
-        JobStatus backup = client.waitUntilJobEnds(client.connectToLiveNode().startBackup(BackupRequest.createForBackup(location.toString(), true, 0)));
+        JobStatus backup = client.waitUntilJobEnds(
+                client.connectToLiveNode().startBackup(BackupRequest.createForBackup(location.toString(), true, 0)));
         if (!backup.state().equals("DONE")) {
             throw new CommandException(JobReports.describeProgress(backup));
         }
-        ChaosCluster standby = standbyFactory.createCluster(primary.getDirectory().resolve("standby"));
+        ChaosCluster standby =
+                standbyFactory.createCluster(primary.getDirectory().resolve("standby"));
         try (standby) {
             startStandby(standby, location, report);
             runOutage(standby, report);
@@ -94,7 +99,8 @@ record StandbyDrill(Event event, ClusterFactory standbyFactory, Duration outageD
         }
     }
 
-    private static void startStandby(ChaosCluster standby, Path location, DrillReport report) throws IOException, InterruptedException {
+    private static void startStandby(ChaosCluster standby, Path location, DrillReport report)
+            throws IOException, InterruptedException {
         standby.startNodes(standby.getNodes());
         standby.waitUntilSettled();
         report.printProgress("Starting the standby");
@@ -105,9 +111,14 @@ record StandbyDrill(Event event, ClusterFactory standbyFactory, Duration outageD
     }
 
     private void runOutage(ChaosCluster standby, DrillReport report) throws IOException, InterruptedException {
-        report.printProgress("Pausing the standby for " + outageDuration.toSeconds() + " s, and then killing one of its nodes");
+        report.printProgress(
+                "Pausing the standby for " + outageDuration.toSeconds() + " s, and then killing one of its nodes");
         ClusterClient client = standby.createClient();
-        long jobId = client.listJobs().stream().filter(JobStatus::isContinuous).findFirst().orElseThrow().id();
+        long jobId = client.listJobs().stream()
+                .filter(JobStatus::isContinuous)
+                .findFirst()
+                .orElseThrow()
+                .id();
         client.connectToLiveNode().pauseJob(jobId);
         Thread.sleep(outageDuration);
         client.connectToLiveNode().resumeJob(jobId);
@@ -120,21 +131,29 @@ record StandbyDrill(Event event, ClusterFactory standbyFactory, Duration outageD
         report.printResult("Catch-up after the outage: " + formatSecondsSince(startTime));
     }
 
-    private static RestoreChecker switchOver(ChaosCluster primary, ChaosCluster standby, DrillTraffic traffic, DrillReport report) throws InterruptedException {
+    private static RestoreChecker switchOver(
+            ChaosCluster primary, ChaosCluster standby, DrillTraffic traffic, DrillReport report)
+            throws InterruptedException {
         report.printProgress("Fencing the primary");
         Instant startTime = Instant.now();
         FenceCommand.fenceCluster(primary.createClient());
         StandbyPromoteCommand.promoteStandby(standby.createClient(), false);
         report.printResult("Write pause of the switchover: " + formatSecondsSince(startTime));
-        report.checkCondition(Instant.now().isBefore(startTime.plus(MAX_WRITE_PAUSE)), "the writes paused for over " + MAX_WRITE_PAUSE.toSeconds() + " s");
+        report.checkCondition(
+                Instant.now().isBefore(startTime.plus(MAX_WRITE_PAUSE)),
+                "the writes paused for over " + MAX_WRITE_PAUSE.toSeconds() + " s");
         traffic.stopTraffic();
         return traffic.createRestoreChecker();
     }
 
     /** Returns the last checker that precedes the promoted time, and so requires the writes that were acknowledged by then. */
-    private static RestoreChecker failOver(ChaosCluster primary, ChaosCluster standby, DrillTraffic traffic, DrillReport report) throws IOException, InterruptedException {
+    private static RestoreChecker failOver(
+            ChaosCluster primary, ChaosCluster standby, DrillTraffic traffic, DrillReport report)
+            throws IOException, InterruptedException {
         NavigableMap<Instant, RestoreChecker> checkersByTime = new TreeMap<>();
-        for (Instant endTime = Instant.now().plus(MAX_LOSS); Instant.now().isBefore(endTime); Thread.sleep(SAMPLE_INTERVAL)) {
+        for (Instant endTime = Instant.now().plus(MAX_LOSS);
+                Instant.now().isBefore(endTime);
+                Thread.sleep(SAMPLE_INTERVAL)) {
             RestoreChecker checker = traffic.createRestoreChecker();
             checkersByTime.put(Instant.now(), checker);
         }
@@ -143,31 +162,36 @@ record StandbyDrill(Event event, ClusterFactory standbyFactory, Duration outageD
         Instant killTime = Instant.now();
         StandbyStatus status = StandbyPromoteCommand.promoteStandby(standby.createClient(), true);
         Instant appliedTime = Instant.parse(requireNonNull(status.appliedTime()));
-        report.printResult("Failover: " + formatSecondsSince(killTime) + "; lost: the last " + formatSeconds(Duration.between(appliedTime, killTime)));
-        report.checkCondition(Instant.now().isBefore(killTime.plus(MAX_FAILOVER_DURATION)), "the failover took over " + MAX_FAILOVER_DURATION.toSeconds() + " s");
+        report.printResult("Failover: " + formatSecondsSince(killTime) + "; lost: the last "
+                + formatSeconds(Duration.between(appliedTime, killTime)));
+        report.checkCondition(
+                Instant.now().isBefore(killTime.plus(MAX_FAILOVER_DURATION)),
+                "the failover took over " + MAX_FAILOVER_DURATION.toSeconds() + " s");
         traffic.stopTraffic();
         Map.Entry<Instant, RestoreChecker> entry = checkersByTime.floorEntry(appliedTime.minus(CLOCK_MARGIN));
         if (entry == null || appliedTime.isBefore(killTime.minus(MAX_LOSS))) {
-            throw new CommandException("the failover lost over " + MAX_LOSS.toSeconds() + " s: it reached " + appliedTime);
+            throw new CommandException(
+                    "the failover lost over " + MAX_LOSS.toSeconds() + " s: it reached " + appliedTime);
         }
         return entry.getValue();
     }
 
     private static void waitUntilCurrent(ChaosCluster standby) throws InterruptedException {
-        standby.createClient().waitForValue(
-                "the standby is current",
-                Poller.NO_TIMEOUT,
-                client -> client.connectToLiveNode().getStandbyStatus(),
-                status -> {
-                    if (status.problem() != null) {
-                        throw new CommandException("the cluster is " + status.describeState());
-                    }
-                    return status.state() == StandbyStatus.State.FOLLOWING
-                                    && status.buildingViewCount() == 0
-                                    && requireNonNull(status.lagSeconds()) < CURRENT_LAG.toSeconds()
-                            ? Optional.empty()
-                            : Optional.of("it is " + status.describeState());
-                });
+        standby.createClient()
+                .waitForValue(
+                        "the standby is current",
+                        Poller.NO_TIMEOUT,
+                        client -> client.connectToLiveNode().getStandbyStatus(),
+                        status -> {
+                            if (status.problem() != null) {
+                                throw new CommandException("the cluster is " + status.describeState());
+                            }
+                            return status.state() == StandbyStatus.State.FOLLOWING
+                                            && status.buildingViewCount() == 0
+                                            && requireNonNull(status.lagSeconds()) < CURRENT_LAG.toSeconds()
+                                    ? Optional.empty()
+                                    : Optional.of("it is " + status.describeState());
+                        });
     }
 
     private static String formatSecondsSince(Instant time) {

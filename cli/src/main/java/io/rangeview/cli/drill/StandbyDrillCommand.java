@@ -1,22 +1,22 @@
 package io.rangeview.cli.drill;
 
-import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.cli.chaos.ChaosCluster;
-import io.rangeview.server.directory.ClusterSettings;
+import io.rangeview.cli.local.AddressPrefix;
 import io.rangeview.cli.local.CpuList;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.rangeview.cli.local.LaunchOptions;
-import java.util.List;
 import io.rangeview.cli.local.LocalCluster;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.rangeview.server.directory.ClusterSettings;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "standby",
@@ -53,8 +53,10 @@ final class StandbyDrillCommand extends TrafficDrillCommand {
     public Integer call() throws IOException, InterruptedException {
         checkOptionRange("--outage-seconds", outageSeconds, 0, 86_400);
         checkOptionRange("--nodes", nodeCount, MIN_NODE_COUNT, AddressPrefix.MAX_NODE_NUMBER);
-        int primaryRangeCount = Objects.requireNonNullElse(rangeCount, LocalCluster.computeDefaultRangeCount(nodeCount));
-        ClusterSettings settings = parseOptions(() -> new ClusterSettings("standby", 2 * primaryRangeCount, shardCount, nodeCount));
+        int primaryRangeCount =
+                Objects.requireNonNullElse(rangeCount, LocalCluster.computeDefaultRangeCount(nodeCount));
+        ClusterSettings settings =
+                parseOptions(() -> new ClusterSettings("standby", 2 * primaryRangeCount, shardCount, nodeCount));
         Path parentDirectory = directory != null ? directory : Files.createTempDirectory("rangeview-drill-");
         StandbyDrill.ClusterFactory standbyFactory = standbyDirectory -> new ChaosCluster(
                 standbyDirectory,
@@ -64,7 +66,8 @@ final class StandbyDrillCommand extends TrafficDrillCommand {
                 new LaunchOptions(nodeSettings, jvmOptions, standbyCpus));
         for (StandbyDrill.Event event : events) {
             directory = parentDirectory.resolve(event.name().toLowerCase(Locale.ROOT));
-            runUnderTraffic(nodeCount, nodeCount, new StandbyDrill(event, standbyFactory, Duration.ofSeconds(outageSeconds)));
+            runUnderTraffic(
+                    nodeCount, nodeCount, new StandbyDrill(event, standbyFactory, Duration.ofSeconds(outageSeconds)));
         }
         return ExitCode.OK;
     }

@@ -1,8 +1,8 @@
 package io.rangeview.cli.standby;
 
-import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.admin.StandbyRequest;
 import io.rangeview.admin.StandbyStatus;
+import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.command.BaseCommand;
 import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.command.ConnectionArguments;
@@ -34,7 +34,8 @@ public final class StandbyPromoteCommand extends BaseCommand {
     }
 
     /** Returns once the cluster accepts writes. */
-    public static StandbyStatus promoteStandby(ClusterClient client, boolean acceptsDataLoss) throws InterruptedException {
+    public static StandbyStatus promoteStandby(ClusterClient client, boolean acceptsDataLoss)
+            throws InterruptedException {
         var request = new StandbyRequest.Promote(acceptsDataLoss);
         return client.waitForValue(
                 "the standby is promoted",

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ArchiveSegment(
         long id, long previousId, long minTimeMicros, long maxTransactionMicros, long schemaVersion) {
-    private static final long START_ID = 0;
+    public static final long START_ID = 0;
     private static final Pattern FILE_NAME =
             Pattern.compile(".*/" + String.join("-", Collections.nCopies(5, "([0-9a-f]{1,16})")) + "\\.changes");
 
@@ -57,15 +58,17 @@ public record ArchiveSegment(
      * @throws BackupException if {@code fileNames}, the listing of {@code directory}, lacks one
      */
     public List<ArchiveSegment> listChain(String directory, Set<String> fileNames) {
+        return listChainAfter(START_ID, directory, fileNames);
+    }
+
+    /** As {@link #listChain}, without the segment with {@code previousSegmentId} and its predecessors. */
+    public List<ArchiveSegment> listChainAfter(long previousSegmentId, String directory, Set<String> fileNames) {
         Map<Long, ArchiveSegment> segmentsById = new HashMap<>();
-        fileNames.stream().map(FILE_NAME::matcher).filter(Matcher::matches).forEach(matcher -> {
-            long[] fields = IntStream.rangeClosed(1, matcher.groupCount())
-                    .mapToLong(group -> Long.parseUnsignedLong(matcher.group(group), 16))
-                    .toArray();
-            segmentsById.put(fields[0], new ArchiveSegment(fields[0], fields[1], fields[2], fields[3], fields[4]));
-        });
+        parseNames(fileNames).forEach(segment -> segmentsById.put(segment.id(), segment));
         List<ArchiveSegment> chain = new ArrayList<>();
-        for (long nextId = id; nextId != START_ID; nextId = chain.getLast().previousId()) {
+        for (long nextId = id;
+                nextId != START_ID && nextId != previousSegmentId;
+                nextId = chain.getLast().previousId()) {
             ArchiveSegment segment = segmentsById.remove(nextId);
             if (segment == null) {
                 throw BackupException.createInvalid(
@@ -74,6 +77,24 @@ public record ArchiveSegment(
             chain.add(segment);
         }
         return chain.reversed();
+    }
+
+    /** Ignores the names of other files. */
+    public static Stream<ArchiveSegment> parseNames(Set<String> fileNames) {
+        return fileNames.stream()
+                .map(FILE_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(matcher -> {
+                    long[] fields = IntStream.rangeClosed(1, matcher.groupCount())
+                            .mapToLong(group -> Long.parseUnsignedLong(matcher.group(group), 16))
+                            .toArray();
+                    return new ArchiveSegment(fields[0], fields[1], fields[2], fields[3], fields[4]);
+                });
+    }
+
+    /** Returns the start of the name of the segment with {@code id}, within its directory. */
+    public static String getNamePrefix(long id) {
+        return Long.toHexString(id) + "-";
     }
 
     /** Returns the name of the first segment of {@code chain} that ends with schema {@code version} or a later one; null for version 0. */

@@ -17,6 +17,9 @@ public interface BackupStorage {
     /** Returns the size of each file in {@code directory} by its name, which is empty if the directory does not exist. */
     CompletableFuture<Map<String, Long>> listFiles(String location, String directory);
 
+    /** As {@link #listFiles}, for at most one file whose name within {@code directory} starts with {@code prefix}. It reads the size of no other. */
+    CompletableFuture<Map<String, Long>> findFile(String location, String directory, String prefix);
+
     /** Succeeds if the file does not exist. */
     CompletableFuture<Void> deleteFile(String location, String name);
 }

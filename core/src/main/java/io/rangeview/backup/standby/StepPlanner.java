@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangeview.backup.Driver;
 import io.rangeview.backup.RestoreSource;
+import io.rangeview.backup.format.ArchiveSegment;
 import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.BackupException;
 import io.rangeview.backup.format.Manifest;
@@ -63,8 +64,12 @@ record StepPlanner(Driver driver, StandbyState state) {
     CompletableFuture<Target> readTarget(String backupName, long timeMicros) {
         var options = new BackupOptions(driver.getOptions().location(), backupName, null, null, false, timeMicros, 0);
         Job job = driver.job().withSpecification(JobSpecification.createBackupJob(JobKind.STANDBY, 1, options, false));
+        List<StandbyState.Cursor> cursors = backupName.equals(state.position().backupName())
+                ? state.position().cursors()
+                : List.of();
         return RestoreSource.readSource(
-                        new Driver(driver.environment(), driver.channel(), job, driver.progress(), driver.steps()))
+                        new Driver(driver.environment(), driver.channel(), job, driver.progress(), driver.steps()),
+                        range -> range < cursors.size() ? cursors.get(range).segmentId() : ArchiveSegment.START_ID)
                 .thenApply(source -> new Target(backupName, timeMicros, source));
     }
 

@@ -10,6 +10,7 @@ import io.rangeview.backup.format.RangeCut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the last segments of a range backwards, as far as its {@link CutSelector} needs them. */
@@ -22,19 +23,64 @@ record CutFinder(TaskEnvironment environment, Steps steps, Task.FindCut task, Cu
     }
 
     CompletableFuture<RangeCut> findCut() {
-        return steps.awaitResult(environment.storage().listFiles(task.location(), task.directory()))
-                .thenCompose(this::findCut);
+        var lister = new SegmentLister(environment, steps, task.location(), task.directory());
+        if (task.appliedSegmentId() == ArchiveSegment.START_ID) {
+            return lister.listDirectory().thenCompose(this::findCut);
+        }
+        return lister.listSegments(task.lastSegment(), task.appliedSegmentId(), true)
+                .thenCompose(this::findCutInLastSegments)
+                .thenCompose(cut -> cut.map(CompletableFuture::completedFuture)
+                        .orElseGet(() ->
+                                lister.listDirectory().thenCompose(new CutFinder(environment, steps, task)::findCut)));
+    }
+
+    /** Takes the name of the applied segment for all earlier ones. It yields no cut if that does not suffice, which is rare. */
+    private CompletableFuture<Optional<RangeCut>> findCutInLastSegments(Map<String, Long> sizesByName) {
+        ArchiveSegment appliedSegment = ArchiveSegment.parseNames(sizesByName.keySet())
+                .filter(segment -> segment.id() == task.appliedSegmentId())
+                .findFirst()
+                .orElse(null);
+        if (appliedSegment == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        List<ArchiveSegment> newSegments =
+                task.lastSegment().listChainAfter(appliedSegment.id(), task.directory(), sizesByName.keySet());
+        List<ArchiveSegment> unreadSegments = new ArrayList<>(newSegments);
+        unreadSegments.addFirst(appliedSegment);
+        if (unreadSegments.size() > 1
+                ? newSegments.getFirst().previousId() != appliedSegment.id()
+                : !appliedSegment.equals(task.lastSegment())) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        removeLaterSegments(unreadSegments);
+        ArchiveSegment lastSegment = unreadSegments.getLast();
+        return steps.repeatStep(() -> readLastSegment(unreadSegments, sizesByName))
+                .thenApply(_ -> {
+                    if (selector.needsElements(appliedSegment)
+                            || selector.findNextPass() != null
+                            || selector.hasLaterSchema()) {
+                        return Optional.empty();
+                    }
+                    selector.addPrefix(appliedSegment);
+                    long version = selector.getPrefixSchemaVersion();
+                    return Optional.of(selector.createCut(
+                            version > appliedSegment.schemaVersion() ? newSegments : List.of(), lastSegment, version));
+                });
+    }
+
+    private void removeLaterSegments(List<ArchiveSegment> segments) {
+        while (task.selectsOnlyPrefix()
+                && segments.size() > 1
+                && segments.getLast().minTimeMicros() > task.timeMicros()) {
+            segments.removeLast();
+        }
     }
 
     private CompletableFuture<RangeCut> findCut(Map<String, Long> sizesByName) {
         return steps.runOnWorker(() -> task.lastSegment().listChain(task.directory(), sizesByName.keySet()))
                 .thenCompose(chain -> {
                     List<ArchiveSegment> unreadSegments = new ArrayList<>(chain);
-                    while (task.selectsOnlyPrefix()
-                            && unreadSegments.size() > 1
-                            && unreadSegments.getLast().minTimeMicros() > task.timeMicros()) {
-                        unreadSegments.removeLast();
-                    }
+                    removeLaterSegments(unreadSegments);
                     ArchiveSegment lastSegment = chain.isEmpty() ? task.lastSegment() : unreadSegments.getLast();
                     return steps.repeatStep(() -> readLastSegment(unreadSegments, sizesByName))
                             .thenCompose(_ -> {

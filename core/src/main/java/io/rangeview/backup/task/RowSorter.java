@@ -73,6 +73,18 @@ final class RowSorter {
         return bufferedBytes < environment.faults().getChunkSize(BUFFER_BYTES) ? completedFuture(true) : spillRows();
     }
 
+    boolean hasRuns() {
+        return !runs.isEmpty();
+    }
+
+    /** Returns the rows that no run has, in key order. */
+    List<RowMutation> takeBufferedRows() {
+        List<RowMutation> rows = new ArrayList<>(bufferedRows.values());
+        bufferedRows.clear();
+        bufferedBytes = 0;
+        return rows;
+    }
+
     /** Returns layers that hold all rows, oldest first. */
     CompletableFuture<List<Layer>> finishLayers() {
         return spillRows().thenApply(_ -> runs.stream().map(SortedRun::layer).toList());

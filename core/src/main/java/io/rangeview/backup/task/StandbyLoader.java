@@ -21,10 +21,14 @@ record StandbyLoader(TaskEnvironment environment, Steps steps, Task.StandbyStep 
     private static final int MAX_PARALLEL_ENTRIES = 4;
 
     CompletableFuture<TaskResult> loadRows(ImageReader reader) {
-        return steps.repeatStep(() -> reader.readRows()
-                        .thenCompose(rows -> writeEntries(groupRows(rows)))
-                        .thenApply(_ -> reader.hasMoreRows()))
+        return steps.repeatStep(
+                        () -> reader.readRows().thenCompose(this::loadRows).thenApply(_ -> reader.hasMoreRows()))
                 .thenApply(_ -> TaskResult.EMPTY);
+    }
+
+    /** {@code rows} are in key order. */
+    CompletableFuture<TaskResult> loadRows(List<RowMutation> rows) {
+        return writeEntries(groupRows(rows));
     }
 
     /** Makes the standby's rows in {@code sourceRange} of the primary those of {@code reader}, which has only tables of {@code tableIds}. */

@@ -58,13 +58,15 @@ final class StandbyReplay {
                         chain,
                         (_, elements) -> elements.forEach(element -> addVersion(element, tableIds, sorter)),
                         sorter::spillIfFull))
-                .thenCompose(_ -> sorter.finishLayers())
-                .thenCompose(layers -> loader.loadRows(new ImageReader(
-                        environment,
-                        steps,
-                        span.location(),
-                        LayerMerger.createForIncrement(
-                                tables.withContent(tables.tableDigests(), tables.pendingDeletes(), layers)))))
+                .thenCompose(_ -> sorter.hasRuns() || !cut.laterIndexes().isEmpty()
+                        ? sorter.finishLayers()
+                                .thenCompose(layers -> loader.loadRows(new ImageReader(
+                                        environment,
+                                        steps,
+                                        span.location(),
+                                        LayerMerger.createForIncrement(tables.withContent(
+                                                tables.tableDigests(), tables.pendingDeletes(), layers)))))
+                        : loader.loadRows(sorter.takeBufferedRows()))
                 .thenCompose(_ -> loader.loadHeaderEdits(omittedVersions.listHeaderEdits()))
                 .whenComplete((_, _) -> sorter.deleteFiles()));
     }
@@ -86,13 +88,11 @@ final class StandbyReplay {
     /** Passes the segments after the cursor's to {@code task}, once the node has the memory. A chain without that segment is read whole. */
     private CompletableFuture<TaskResult> runWithSegments(
             Function<List<ArchiveSegment>, CompletableFuture<TaskResult>> task) {
-        return steps.awaitResult(environment.storage().listFiles(span.location(), cut.directory()))
-                .thenCompose(sizesByName -> steps.runOnWorker(() ->
-                                cut.lastSegment().listChain(cut.directory(), sizesByName.keySet()).reversed().stream()
-                                        .takeWhile(segment ->
-                                                segment.id() != span.cursor().segmentId())
-                                        .toList()
-                                        .reversed())
+        long previousSegmentId = span.cursor().segmentId();
+        return new SegmentLister(environment, steps, span.location(), cut.directory())
+                .listSegments(cut.lastSegment(), previousSegmentId, false)
+                .thenCompose(sizesByName -> steps.runOnWorker(() -> cut.lastSegment()
+                                .listChainAfter(previousSegmentId, cut.directory(), sizesByName.keySet()))
                         .thenCompose(chain -> {
                             LongSummaryStatistics sizes = chain.stream()
                                     .mapToLong(segment ->
@@ -114,9 +114,8 @@ final class StandbyReplay {
             return steps.awaitResult(environment.storage().readFile(span.location(), name))
                     .thenCompose(file -> steps.runOnWorker(() -> {
                         consumer.accept(segment, ArchiveSegment.decodeFile(name, file));
-                        return file.length;
+                        return true;
                     }))
-                    .thenCompose(byteCount -> environment.paceChunk(byteCount, 0))
                     .thenCompose(_ -> nextStep.get());
         });
     }

@@ -132,6 +132,7 @@ public sealed interface Task {
      *
      * @param outlierMicros as in {@link RangeCut}; null before feature version 7
      * @param followsClockStep whether the cluster time has fallen below that of a transaction before {@code timeMicros}
+     * @param appliedSegmentId 0, or a segment that a standby has applied whole. The cut then may name no file for a schema up to that segment's
      */
     record FindCut(
             String location,
@@ -143,7 +144,8 @@ public sealed interface Task {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             SortedSet<Long> outlierMicros,
 
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean followsClockStep)
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean followsClockStep,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long appliedSegmentId)
             implements Task {
         /** Returns whether it selects only the entries up to {@code timeMicros}. */
         boolean selectsOnlyPrefix() {

@@ -26,18 +26,35 @@ public record TaskEnvironment(
         DiskReservations disk,
         FaultInjector faults,
         MetadataService metadataService,
-        ClusterDatabase database) {
+        ClusterDatabase database,
+        MaintenancePriority priority) {
+
+    TaskEnvironment withPriority(MaintenancePriority newPriority) {
+        return new TaskEnvironment(
+                runtime,
+                storage,
+                scratchLocation,
+                restoreLimitCheck,
+                budget,
+                memory,
+                baseStore,
+                disk,
+                faults,
+                metadataService,
+                database,
+                newPriority);
+    }
     /** Charges a chunk to the node's budget, and completes when the next may start. */
     CompletableFuture<Boolean> paceChunk(long byteCount, long rowCount) {
         CompletableFuture<Boolean> future = new CompletableFuture<>();
-        budget.paceRead(MaintenancePriority.REBUILD, byteCount, rowCount, () -> future.complete(true));
+        budget.paceRead(priority, byteCount, rowCount, () -> future.complete(true));
         return future;
     }
 
     /** As {@link #paceChunk}, for rows to store. All nodes receive equal shares, so this node's store stands for theirs. */
     CompletableFuture<Boolean> paceWrite(long byteCount, long rowCount) {
         CompletableFuture<Boolean> future = new CompletableFuture<>();
-        budget.paceWrite(MaintenancePriority.REBUILD, baseStore, byteCount, rowCount, () -> future.complete(true));
+        budget.paceWrite(priority, baseStore, byteCount, rowCount, () -> future.complete(true));
         return future;
     }
 }

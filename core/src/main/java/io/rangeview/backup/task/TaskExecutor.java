@@ -10,6 +10,7 @@ import io.rangeview.backup.format.RangeImage;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.schema.RangeLayout;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.space.DiskPriority;
@@ -32,6 +33,10 @@ public final class TaskExecutor {
     private static final long DISK_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final TaskEnvironment environment;
+
+    /** A standby's steps replace its primary's writes, so its own readers must not throttle them. */
+    private final TaskEnvironment unpacedEnvironment;
+
     private final LocalReplicas replicas;
     private final List<RunningLoad> runningLoads = new ArrayList<>();
     private @Nullable LocalCut cut;
@@ -40,6 +45,7 @@ public final class TaskExecutor {
 
     public TaskExecutor(TaskEnvironment environment, LocalReplicas replicas) {
         this.environment = environment;
+        this.unpacedEnvironment = environment.withPriority(MaintenancePriority.UNPACED_COPY);
         this.replicas = replicas;
         environment.database().addMetadataListener(environment.runtime().loop(), this::closeCutIfUnused);
     }
@@ -97,10 +103,10 @@ public final class TaskExecutor {
                                         range,
                                         new TreeSet<>(image.tableDigests().keySet())));
             case Task.CheckImages check ->
-                new StandbyReplay(environment, steps, check.span()).checkImages(check.seriesStart());
+                new StandbyReplay(unpacedEnvironment, steps, check.span()).checkImages(check.seriesStart());
             case Task.ApplyImages apply ->
-                new StandbyReplay(environment, steps, apply.span())
-                        .applyImages(apply.tableIds(), new StandbyLoader(environment, steps, apply.step()));
+                new StandbyReplay(unpacedEnvironment, steps, apply.span())
+                        .applyImages(apply.tableIds(), new StandbyLoader(unpacedEnvironment, steps, apply.step()));
             case Task.ApplyDeletes apply ->
                 new StandbyLoader(environment, steps, apply.step())
                         .loadDeletes(apply.cursor().pendingDeletes());

@@ -32,6 +32,11 @@ public record TimedStorage(BackupStorage storage, ShardRuntime runtime) implemen
     }
 
     @Override
+    public CompletableFuture<Map<String, Long>> findFile(String location, String directory, String prefix) {
+        return addTimeout(storage.findFile(location, directory, prefix), "list " + location + "/" + directory);
+    }
+
+    @Override
     public CompletableFuture<Void> deleteFile(String location, String name) {
         return addTimeout(storage.deleteFile(location, name), "delete " + location + "/" + name);
     }

@@ -241,7 +241,7 @@ class CutSelectorTest {
     private RangeCut selectEntries() {
         var lastSegment = new ArchiveSegment(1, 0, 0, 0, 0);
         var selector = new CutSelector(
-                new Task.FindCut("/backups", "changes", lastSegment, TIME, TIME, outlierMicros, followsClockStep));
+                new Task.FindCut("/backups", "changes", lastSegment, TIME, TIME, outlierMicros, followsClockStep, 0));
         for (CutSelector pass = selector; pass != null; pass = pass.findNextPass()) {
             selector = pass;
             elements.reversed().forEach(selector::addElement);

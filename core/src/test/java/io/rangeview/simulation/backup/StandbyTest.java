@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -213,6 +214,47 @@ class StandbyTest {
         pair.promoteStandby(false);
         assertThat(describeRows(pair.standby, "shipments")).isEqualTo(describeRows(primary, "shipments"));
         pair.standby.assertViewEqualsBase();
+    }
+
+    @Test
+    void needsNeitherListingNorAppliedSegmentsOfRange() {
+        var pair = new StandbyPair(1, 8);
+        startWorkload(pair, 1);
+        pair.startStandby();
+        Set<String> oldNames = Set.copyOf(getFiles(pair.primary).keySet());
+        pair.runFor(Duration.ofSeconds(30));
+        pair.waitUntilApplied();
+        getFiles(pair.primary).keySet().removeIf(name -> name.endsWith(".changes") && oldNames.contains(name));
+        List<String> listedDirectories = new ArrayList<>();
+        pair.standby.getCluster().getBackupStorage().setListListener(listedDirectories::add);
+
+        pair.waitUntilApplied();
+        pair.fencePrimary();
+        pair.promoteStandby(false);
+
+        pair.setTickAction(() -> {});
+        pair.assertEqualRows();
+        assertThat(listedDirectories).isNotEmpty().noneMatch(directory -> directory.startsWith("changes/"));
+    }
+
+    @Test
+    void recordsPositionsWhileItCatchesUpAfterHourWithoutLocation() {
+        var pair = new StandbyPair(1, 8);
+        pair.startStandby();
+        pair.standby.getCluster().getBackupStorage().setFailing(true);
+        for (int minute = 0; minute < 60; minute++) {
+            pair.primary.writeRows(pair.primary.getMachine(0), PARTITION_COUNT, minute, 2000 + minute);
+            pair.runFor(Duration.ofMinutes(1));
+        }
+        pair.standby.getCluster().getBackupStorage().setLatency(Duration.ofMillis(20));
+        pair.standby.getCluster().getBackupStorage().setFailing(false);
+        Set<Long> appliedTimes = new HashSet<>();
+        pair.setTickAction(() -> appliedTimes.add(pair.getState().position().timeMicros()));
+
+        pair.waitUntilApplied();
+
+        assertThat(appliedTimes).hasSizeBetween(10, 20);
+        pair.assertEqualRows();
     }
 
     @Test

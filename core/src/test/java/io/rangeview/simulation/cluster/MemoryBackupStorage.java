@@ -106,6 +106,15 @@ public final class MemoryBackupStorage implements BackupStorage {
     }
 
     @Override
+    public CompletableFuture<Map<String, Long>> findFile(String location, String directory, String prefix) {
+        Map.Entry<String, byte[]> file = files.ceilingEntry(directory + "/" + prefix);
+        Map<String, Long> sizesByName = file != null && file.getKey().startsWith(directory + "/" + prefix)
+                ? Map.of(file.getKey(), (long) file.getValue().length)
+                : Map.of();
+        return startCall().thenApply(_ -> sizesByName);
+    }
+
+    @Override
     public CompletableFuture<Void> deleteFile(String location, String name) {
         return startCall().thenRun(() -> files.remove(name));
     }

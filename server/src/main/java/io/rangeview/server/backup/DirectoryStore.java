@@ -46,11 +46,28 @@ final class DirectoryStore implements FileStore {
 
     @Override
     public Map<String, Long> listFiles(String location, String directory) throws IOException {
+        return listFiles(location, directory, "", Integer.MAX_VALUE);
+    }
+
+    @Override
+    public Map<String, Long> findFile(String location, String directory, String prefix) throws IOException {
+        String name = directory + "/" + prefix;
+        Path path = resolveName(location, name);
+        return Files.isRegularFile(path) ? Map.of(name, getFileSize(path)) : listFiles(location, directory, prefix, 1);
+    }
+
+    private static Map<String, Long> listFiles(String location, String directory, String prefix, int maxFileCount)
+            throws IOException {
         Map<String, Long> sizesByName = new HashMap<>();
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(
-                resolveName(location, directory), path -> !path.toString().endsWith(TEMPORARY_SUFFIX))) {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(resolveName(location, directory))) {
             for (Path path : paths) {
-                sizesByName.put(directory + "/" + path.getFileName(), getFileSize(path));
+                String name = String.valueOf(path.getFileName());
+                if (name.startsWith(prefix) && !name.endsWith(TEMPORARY_SUFFIX)) {
+                    sizesByName.put(directory + "/" + name, getFileSize(path));
+                }
+                if (sizesByName.size() == maxFileCount) {
+                    break;
+                }
             }
         } catch (NoSuchFileException _) {
             return Map.of();

@@ -12,5 +12,7 @@ public interface FileStore {
 
     Map<String, Long> listFiles(String location, String directory) throws IOException;
 
+    Map<String, Long> findFile(String location, String directory, String prefix) throws IOException;
+
     void deleteFile(String location, String name) throws IOException;
 }

@@ -62,6 +62,11 @@ public final class LocationStorage implements BackupStorage {
     }
 
     @Override
+    public CompletableFuture<Map<String, Long>> findFile(String location, String directory, String prefix) {
+        return startCall("list", location, directory, store -> store.findFile(location, directory, prefix));
+    }
+
+    @Override
     public CompletableFuture<Void> deleteFile(String location, String name) {
         return startCall("delete", location, name, store -> {
                     store.deleteFile(location, name);

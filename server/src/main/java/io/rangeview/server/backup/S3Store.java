@@ -57,10 +57,20 @@ public final class S3Store implements FileStore {
 
     @Override
     public Map<String, Long> listFiles(String location, String directory) throws IOException {
+        return listFiles(location, directory, "", Integer.MAX_VALUE);
+    }
+
+    @Override
+    public Map<String, Long> findFile(String location, String directory, String prefix) throws IOException {
+        return listFiles(location, directory, prefix, 1);
+    }
+
+    private Map<String, Long> listFiles(String location, String directory, String prefix, int maxFileCount)
+            throws IOException {
         Root root = Root.parseLocation(location);
         return callClient(() -> {
             var pages = client.listObjectsV2Paginator(request -> request.bucket(root.bucket())
-                    .prefix(root.keyPrefix() + directory + "/")
+                    .prefix(root.keyPrefix() + directory + "/" + prefix)
                     .delimiter("/"));
             Map<String, Long> sizesByName = new HashMap<>();
             for (S3Object object : pages.contents()) {
@@ -69,6 +79,9 @@ public final class S3Store implements FileStore {
                             "the store normalizes object keys; remove repeated slashes and dot segments from the location");
                 }
                 sizesByName.put(object.key().substring(root.keyPrefix().length()), object.size());
+                if (sizesByName.size() == maxFileCount) {
+                    break;
+                }
             }
             return sizesByName;
         });
