@@ -107,6 +107,7 @@ public final class BaseReplica {
     private long awaitedIndex;
     private long lastLeaderNanos;
     private @Nullable ReplicaQueue applyQueue;
+    private boolean isApplyDeferred;
     private boolean isApplying;
     private boolean isClosed;
 
@@ -657,6 +658,15 @@ public final class BaseReplica {
 
     void setApplyQueue(@Nullable ReplicaQueue queue) {
         applyQueue = queue;
+    }
+
+    /** Returns whether the replica is in the queue of the {@link ApplyPacer}. */
+    boolean isApplyDeferred() {
+        return isApplyDeferred;
+    }
+
+    void setApplyDeferred(boolean isDeferred) {
+        isApplyDeferred = isDeferred;
     }
 
     /** Returns whether a batch or a checkpoint is in progress, whose thread owns the {@link RangeState}. */
