@@ -16,6 +16,7 @@ record HostContext(
         IntSupplier featureVersion,
         Outbox outbox,
         TurnScheduler scheduler,
+        HedgeTimer hedgeTimer,
         EntryBudget entryBudget,
         BackgroundLoads backgroundLoads,
         ReplacementLogLimit replacementLogLimit,

@@ -45,6 +45,7 @@ final class HostedGroup implements RaftGroup {
 
     private final QuorumWait quorumWait;
     private final LogCopier logCopier;
+    private final HedgeTimer.Hedge hedge;
     private final ReplacementLogLimit.Share replacementLog;
     private long appliedIndex;
     private long durableIndex;
@@ -98,6 +99,8 @@ final class HostedGroup implements RaftGroup {
         node.setReadBarrier(this::getReadBarrierIndex);
         node.setConnectionDetector(host.availability()::isReachable);
         node.enableWitnessDeferral(host.availability()::getDistanceNanos);
+        node.enableHedging(host.availability()::hasFewSharedWrites);
+        hedge = host.hedgeTimer().new Hedge(this::handleHedgeTimeout);
         node.setReturnDetector(_ -> host.isDiskNeverRestored());
         // A new epoch has term 0. Raft takes no membership from a state machine that is behind the log's base.
         if (host.isDiskNeverRestored() && state.hardState().term() > 0) {
@@ -452,7 +455,11 @@ final class HostedGroup implements RaftGroup {
     @Nullable
     SyncPoint flush() {
         isScheduled = false;
-        SyncPoint point = isOpen ? node.flush() : null;
+        if (!isOpen) {
+            return null;
+        }
+        SyncPoint point = node.flush();
+        hedge.handleFlush(node);
         if (point != null
                 && node.getMembership()
                         .hasMajority(nodeId -> nodeId == host.runtime().nodeId())) {
@@ -526,6 +533,13 @@ final class HostedGroup implements RaftGroup {
         pendingResend = null;
         if (isOpen) {
             handleMessage(resend.leaderId(), epoch, resend.emptyAppend());
+        }
+    }
+
+    private void handleHedgeTimeout() {
+        if (isOpen) {
+            node.handleHedgeTimeout();
+            scheduleFlush();
         }
     }
 

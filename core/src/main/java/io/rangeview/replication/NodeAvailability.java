@@ -67,6 +67,11 @@ public final class NodeAvailability {
         }
     }
 
+    /** Returns whether the cluster is so large that a message to the node mostly needs a socket write of its own. */
+    boolean hasFewSharedWrites(long nodeId) {
+        return transport.defersMessagesTo(nodeId);
+    }
+
     /** See {@link Transport#getDistanceNanos}. */
     long getDistanceNanos(long nodeId) {
         return transport.getDistanceNanos(nodeId);

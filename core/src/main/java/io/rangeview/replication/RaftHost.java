@@ -98,6 +98,7 @@ public final class RaftHost {
                 () -> featureVersion.getAsInt(),
                 outbox,
                 scheduler,
+                new HedgeTimer(runtime),
                 entryBudget,
                 new BackgroundLoads(runtime.backgroundWorkers()),
                 new ReplacementLogLimit(raftLog.getMaxBytes() / runtime.shardCount()),

@@ -23,7 +23,7 @@
  * <p>Two witnesses keep a majority through any two failures without further copies of the rows. Any three of the five
  * voters commit an entry, so elections, exclusions and the end of a transaction need only one replica. A write is
  * acknowledged once two replicas have synced it ({@code WriteProposer}). While all five are healthy, one witness gets
- * its entries only with the heartbeats ({@code WitnessDeferral}).
+ * its entries only with the heartbeats ({@code WitnessDeferral}). Above 13 nodes both do, unless a commit is late ({@code HedgeTimer}).
  *
  * <p>A witness keeps the log that the slowest replica lacks, up to the log's size limit, and never drops an entry that
  * only one replica holds. If it has the longest log, it wins the election, catches up a replica and transfers the

@@ -109,6 +109,10 @@ final class Leader implements Role {
         }
     }
 
+    WitnessDeferral getDeferral() {
+        return deferral;
+    }
+
     void handleDisconnection(long nodeId) {
         if (members.findStream(nodeId) != null) {
             deferral.endDeferral();

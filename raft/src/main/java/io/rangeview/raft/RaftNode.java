@@ -360,6 +360,27 @@ public final class RaftNode {
         replica.distanceNanos = distanceNanos;
     }
 
+    /**
+     * Lets the {@link WitnessDeferral} also defer the second witness, if {@code mayHedge} accepts its id. The caller then runs a timer while {@link
+     * #needsHedge}, and calls {@link #handleHedgeTimeout} unless the commit comes first.
+     */
+    public void enableHedging(LongPredicate mayHedge) {
+        replica.mayHedge = mayHedge;
+    }
+
+    /** Returns whether this replica leads, and the commit of its last entry waits for all full voters. */
+    public boolean needsHedge() {
+        return replica.getRole() instanceof Leader leader
+                && leader.getDeferral().needsHedge();
+    }
+
+    /** Sends the uncommitted entries to a witness. */
+    public void handleHedgeTimeout() {
+        if (replica.getRole() instanceof Leader leader) {
+            leader.getDeferral().handleHedgeTimeout();
+        }
+    }
+
     /** Sets the index of an entry that a leader must commit before it answers a read that arrives now. */
     public void setReadBarrier(LongSupplier readBarrier) {
         replica.readBarrier = readBarrier;

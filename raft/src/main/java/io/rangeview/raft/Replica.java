@@ -38,6 +38,9 @@ final class Replica {
     @Nullable
     LongUnaryOperator distanceNanos;
 
+    /** See {@link RaftNode#enableHedging}. */
+    LongPredicate mayHedge = _ -> false;
+
     LongSupplier readBarrier = () -> 0;
 
     /** Null if the replica has a state machine. */

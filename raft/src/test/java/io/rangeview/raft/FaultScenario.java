@@ -68,6 +68,12 @@ final class FaultScenario {
         return this;
     }
 
+    /** Lets leaders defer both witnesses. It needs {@link #enableDiskProofs}, without which they know no connections. */
+    FaultScenario enableHedging(int timeoutMillis) {
+        group.hedgeMillis = timeoutMillis;
+        return this;
+    }
+
     FaultScenario enableFencing() {
         group.isFencingEnabled = true;
         return this;

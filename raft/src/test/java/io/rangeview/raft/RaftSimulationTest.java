@@ -51,6 +51,16 @@ class RaftSimulationTest {
     }
 
     @Test
+    void staysSafeAndRecoversWithHedgedWitnessesAndOldDisks() {
+        runSeeds(
+                "staysSafeAndRecoversWithHedgedWitnessesAndOldDisks",
+                seed -> new FaultScenario(seed, OldDisks.UNVERIFIED, List.of(4L, 5L))
+                        .enableDiskProofs()
+                        .enableHedging(seed % 2 == 0 ? 15 : 200)
+                        .enableStallReports(seed));
+    }
+
+    @Test
     void staysSafeAndRecoversWithFencedSurvivors() {
         runSeeds(
                 "staysSafeAndRecoversWithFencedSurvivors",

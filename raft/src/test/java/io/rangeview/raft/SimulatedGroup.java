@@ -58,6 +58,9 @@ final class SimulatedGroup {
     /** The node that every leader takes as more distant than the others, or 0. It delays no message. */
     long distantNodeId;
 
+    /** The timeout of a leader that defers both witnesses, or 0 if it defers only one. */
+    int hedgeMillis;
+
     int minDelayMillis = 1;
     int maxDelayMillis = 1;
     int minSyncMillis = 1;

@@ -107,6 +107,7 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
         node.setConnectionDetector(
                 nodeId -> (group.areProofsEnabled || group.knowsConnections) && group.isConnected(id, nodeId));
         node.enableWitnessDeferral(nodeId -> nodeId == group.distantNodeId ? 1 : 0);
+        node.enableHedging(_ -> group.hedgeMillis > 0);
         node.setReturnDetector(group.returningNodeIds::contains);
         if (isDiskProven) {
             node.markDiskCurrent();
@@ -327,6 +328,14 @@ final class SimulatedReplica implements RaftOutput, FenceEnvironment {
             scheduleWhileRunning(lastSyncMillis - group.getNowMillis(), () -> {
                 persistWrites(syncedWriteCount - (writeCount - unsyncedWrites.size()));
                 handleInput(raftNode -> raftNode.handleSync(point));
+            });
+        }
+        if (node.needsHedge()) {
+            long hedgedIndex = node.getLastIndex();
+            scheduleWhileRunning(group.hedgeMillis, () -> {
+                if (node.getCommitIndex() < hedgedIndex) {
+                    handleInput(RaftNode::handleHedgeTimeout);
+                }
             });
         }
         if (node.isLeader()) {

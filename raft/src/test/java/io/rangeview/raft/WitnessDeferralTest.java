@@ -3,6 +3,7 @@ package io.rangeview.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 leads, 2 and 3 are full voters, and 4 and 5 are witnesses, of which 5 is more distant. All times are simulated. */
 class WitnessDeferralTest {
+    private static final int HEDGE_MILLIS = 15;
     private static final int COMMAND_COUNT = 90;
     private static final int COMMAND_INTERVAL_MILLIS = 10;
 
@@ -68,6 +70,51 @@ class WitnessDeferralTest {
         commitCommands();
 
         assertThat(appendCounts[5]).isEqualTo(COMMAND_COUNT);
+    }
+
+    @Test
+    void sendsBothWitnessesAllEntriesWithTheHeartbeatsIfHedgingIsAllowed() {
+        startHedging();
+        countAppends();
+
+        commitCommands();
+        group.runFor(4 * SimulatedGroup.TICK_MILLIS);
+
+        assertThat(appendCounts[4]).isBetween(6, 7);
+        assertThat(appendCounts[5]).isBetween(6, 7);
+        assertThat(group.getNode(4).getDurableIndex())
+                .isEqualTo(group.getNode(1).getLastIndex());
+    }
+
+    @Test
+    void doesNotHedgeAWitnessThatIsNearerThanAFullVoter() {
+        group.distantNodeId = 3;
+        startHedging();
+        countAppends();
+
+        commitCommands();
+
+        assertThat(Math.max(appendCounts[4], appendCounts[5])).isEqualTo(COMMAND_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aSlowFullVoterDelaysFewCommitsAndOnlyByTheHedge(long slowId) {
+        startHedging();
+        group.getReplica(slowId).setExtraSyncMillis(3 * HEDGE_MILLIS);
+
+        long[] commitMillis =
+                LongStream.generate(this::commitCommand).limit(1000).toArray();
+
+        assertThat(LongStream.of(commitMillis).max().orElseThrow())
+                .isBetween((long) HEDGE_MILLIS, (long) HEDGE_MILLIS + COMMAND_INTERVAL_MILLIS);
+        assertThat(LongStream.of(commitMillis).filter(millis -> millis >= HEDGE_MILLIS))
+                .hasSizeBetween(1, 10);
+    }
+
+    private void startHedging() {
+        group.hedgeMillis = HEDGE_MILLIS;
+        commitCommands();
     }
 
     private void countAppends() {
