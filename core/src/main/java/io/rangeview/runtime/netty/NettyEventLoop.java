@@ -22,6 +22,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link EventLoop} on the thread that also serves the shard's sockets. One turn reads the ready sockets, runs due
@@ -40,6 +41,10 @@ public final class NettyEventLoop implements EventLoop {
     private final FailStop failStop;
     private final double cpuCount;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    /** Tasks that the loop has queued while {@link #tasks} was empty, and that therefore precede those. They need no atomic operation. */
+    private final Queue<Runnable> ownTasks = new ArrayDeque<>();
+
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final StageTimes stageTimes = new StageTimes();
     private final UtilizationMeter utilizationMeter = new UtilizationMeter(System.nanoTime());
@@ -73,7 +78,7 @@ public final class NettyEventLoop implements EventLoop {
     @Override
     public void execute(Runnable task) {
         if (!failStop.isStopped()) {
-            tasks.add(task);
+            (nettyLoop.inEventLoop() && tasks.isEmpty() ? ownTasks : tasks).add(task);
             requestDrain();
         }
     }
@@ -180,7 +185,7 @@ public final class NettyEventLoop implements EventLoop {
 
     private void drainTasks() {
         long deadlineNanos = System.nanoTime() + MAX_TASK_NANOS_PER_TURN;
-        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+        for (Runnable task = pollTask(); task != null; task = pollTask()) {
             failStop.runTask(task);
             if (System.nanoTime() - deadlineNanos > 0) {
                 // Netty takes due timers only at the start of a turn, so this continues after the next socket poll.
@@ -192,6 +197,11 @@ public final class NettyEventLoop implements EventLoop {
         if (!tasks.isEmpty()) {
             requestDrain();
         }
+    }
+
+    private @Nullable Runnable pollTask() {
+        Runnable task = ownTasks.poll();
+        return task != null ? task : tasks.poll();
     }
 
     /** Adds the deferred tasks, the pacing and the timers to Netty's cycle of {@link #runIo} and tasks. */
