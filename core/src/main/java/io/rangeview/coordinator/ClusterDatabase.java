@@ -107,7 +107,7 @@ public final class ClusterDatabase implements Database {
                 issueBounds);
         this.batchGate = new BatchGate(loop);
         this.traces = new TraceStore(firstShard.runtime(), firstShard.transport());
-        this.scans = new ScanDirectory(firstShard.runtime(), firstShard.transport(), metadataService::getMetadata);
+        this.scans = new ScanDirectory(firstShard.runtime(), firstShard.transport(), metadataService);
         this.memory = firstShard.memory();
         this.readRouter = new ReadRouter(metadataService, firstShard, this::getCoordinator);
         this.schemaChanger = new SchemaChanger(metadataService, version -> awaitSchema(version, 0));
@@ -311,11 +311,6 @@ public final class ClusterDatabase implements Database {
     @Override
     public CompletableFuture<ViewCut> openViewCut(ReadRequest request, List<KeyRange> keyRanges) {
         return readRouter.openViewCut(request, keyRanges);
-    }
-
-    @Override
-    public boolean supportsSharedCuts() {
-        return getMetadata().features().activeVersion() >= FeatureVersions.DATA_PATH;
     }
 
     @Override

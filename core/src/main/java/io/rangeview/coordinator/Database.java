@@ -164,14 +164,9 @@ public interface Database {
         throw new UnsupportedOperationException("supportsViewCuts is false");
     }
 
-    /** Returns whether all nodes answer {@link #sendScanRequest}. */
-    default boolean supportsSharedCuts() {
-        return false;
-    }
-
     /** Passes {@code request} to the {@link ScanTable} that has its scan. The result is empty if that node does not answer. */
     default CompletableFuture<Optional<ScanTable.Response>> sendScanRequest(ScanTable.Request request) {
-        throw new UnsupportedOperationException("supportsSharedCuts is false");
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** Returns the cut that {@link ViewCut#retainSnapshots} has kept, on any coordinator. It sends no message. */

@@ -61,7 +61,7 @@ final class CutPagingTest {
         assertThat(fixture.database.getSnapshotCount()).isZero();
     }
 
-    /** Its snapshots outlast it, for the other token ranges of its client. */
+    /** Its snapshots outlast it, for the other token ranges of its scan. */
     @ParameterizedTest
     @ValueSource(strings = {SCAN, "SELECT id FROM by_arrival"})
     void tokenRangeReturnsEachRowOnceWhileRowsCrossEachPageBoundary(String scan) {

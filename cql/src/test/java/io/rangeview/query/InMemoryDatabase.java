@@ -325,11 +325,6 @@ final class InMemoryDatabase implements Database {
     }
 
     @Override
-    public boolean supportsSharedCuts() {
-        return supportsViewCuts;
-    }
-
-    @Override
     public CompletableFuture<Optional<ScanTable.Response>> sendScanRequest(ScanTable.Request request) {
         return CompletableFuture.completedFuture(
                 isScanTableDown
@@ -381,7 +376,9 @@ final class InMemoryDatabase implements Database {
 
         @Override
         public CompletableFuture<Boolean> hasAllKeysOf(RetainedCut earlierCut) {
-            return CompletableFuture.completedFuture(false);
+            return CompletableFuture.completedFuture(listChanges(earlierCut.getProvenMicros())
+                    .filter(changes -> changes.stream().noneMatch(ViewKeyChange::isDelete))
+                    .isPresent());
         }
 
         @Override

@@ -16,8 +16,8 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several pages of a view whose rows move within their partition. */
 final class MovingRowPagingTest {
@@ -33,7 +33,7 @@ final class MovingRowPagingTest {
             "SELECT id FROM by_eta WHERE depot = 0 AND eta IN (0, 2, 4, 7, 9, 11) ORDER BY eta DESC",
             "SELECT id FROM by_eta WHERE depot IN (-1, 0, 1)",
             "SELECT id FROM by_eta PER PARTITION LIMIT 9",
-            "SELECT id FROM by_eta WHERE token(depot) >= token(0) LIMIT 1000");
+            "SELECT id FROM by_eta WHERE token(depot) > -9223372036854775808 LIMIT 1000");
 
     private final QueryFixture fixture = new QueryFixture(
             "CREATE TABLE loads (id int PRIMARY KEY, depot int, eta int, weight int)",
@@ -93,11 +93,11 @@ final class MovingRowPagingTest {
         assertThat(fixture.database.getSnapshotCount()).isZero();
     }
 
-    /** Its snapshots outlast it, for the other token ranges of its client. */
+    /** Its snapshots outlast it, for the other token ranges of its scan. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void tokenRangeWithoutALimitReturnsEachRowOnce(boolean expiresSnapshots) {
-        String query = "SELECT id FROM by_eta WHERE token(depot) >= token(0)";
+    @CsvSource({"false, ''", "true, ''", "false, LIMIT 1000", "true, LIMIT 1000"})
+    void tokenRangeReturnsEachRowOnce(boolean expiresSnapshots, String limit) {
+        String query = "SELECT id FROM by_eta WHERE token(depot) >= token(0) " + limit;
         List<List<Object>> expectedRows = fixture.selectRows(query);
         readPage(query);
         if (!expiresSnapshots) {

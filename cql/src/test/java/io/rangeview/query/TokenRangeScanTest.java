@@ -53,22 +53,106 @@ final class TokenRangeScanTest {
         assertThat(warnings).isEmpty();
     }
 
-    @Test
-    @ExpectedFailure(message = "[ids of the second complete scan]")
-    void scansAfterAnUnfinishedOneReturnEachRowOnceOrWarn() {
-        readQuarter("id FROM by_depot", 2, 100);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void scansAfterAnUnfinishedOneReturnEachRowOnce(int unfinishedQuarter) {
+        selectClient(0);
+        readQuarter("id FROM by_depot", unfinishedQuarter, 100);
         for (int scanIndex = 0; scanIndex < 2; scanIndex++) {
-            values.clear();
-            warnings.clear();
-            for (int quarter = 0; quarter < 4; quarter++) {
-                readQuarter("id FROM by_depot", quarter, 100);
-                moveAllRows();
-            }
+            assertScanReturnsEachRowOnce(1);
         }
+        assertThat(warnings).isEmpty();
+    }
+
+    /** Its first three statements complete the ring, so the server takes the fourth for the start of the next scan. */
+    @Test
+    @ExpectedFailure(message = "[ids of the complete scan]")
+    void scanAfterAStatementOnItsLastRangeReturnsEachRowOnceOrWarns() {
+        selectClient(0);
+        readQuarter("id FROM by_depot", 3, 100);
+
+        scanQuarters(1);
 
         if (warnings.isEmpty()) {
-            assertThat(values).as("ids of the second complete scan").containsExactlyInAnyOrderElementsOf(ALL_IDS);
+            assertThat(values).as("ids of the complete scan").containsExactlyInAnyOrderElementsOf(ALL_IDS);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void clientsThatDivideTheRangesReadEachRowOnce(int clientCount) {
+        assertScanReturnsEachRowOnce(clientCount);
+        assertThat(warnings).isEmpty();
+
+        assertScanReturnsEachRowOnce(clientCount);
+    }
+
+    @Test
+    void overlappingScansOfOneClientReturnEachRowOnce() {
+        List<List<Object>> idsByScan = List.of(new ArrayList<>(), new ArrayList<>());
+        int[] nextQuarters = {0, 0};
+        for (int scanIndex : List.of(0, 0, 1, 0, 1, 0, 1, 1)) {
+            values.clear();
+            readQuarter("id FROM by_depot", nextQuarters[scanIndex]++, 3);
+            idsByScan.get(scanIndex).addAll(values);
+            moveAllRows();
+        }
+
+        assertThat(idsByScan).allSatisfy(ids -> assertThat(ids).containsExactlyInAnyOrderElementsOf(ALL_IDS));
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void warnsTwoClientsWhoseUnfinishedScansTogetherCoverTheRing() {
+        for (int quarter = 0; quarter < 4; quarter++) {
+            selectClient(quarter / 2);
+            readQuarter("id FROM by_depot", quarter, 100);
+        }
+        moveAllRows();
+
+        selectClient(0);
+        readQuarter("id FROM by_depot", 2, 100);
+        selectClient(1);
+        readQuarter("id FROM by_depot", 0, 100);
+
+        assertThat(warnings).hasSize(2);
+    }
+
+    @Test
+    void statementsWithALimitReturnEachRowOnce() {
+        for (int quarter = 0; quarter < 4; quarter++) {
+            readStatement(createQuery("id FROM by_depot", quarter) + " LIMIT 1000", 100);
+            moveAllRows();
+        }
+
+        assertThat(values).containsExactlyInAnyOrderElementsOf(ALL_IDS);
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void statementThatContinuesAfterALimitReadsTheSameCut() {
+        for (int quarter : List.of(1, 2, 3)) {
+            readQuarter("token(depot), arrival FROM by_depot", quarter, 100);
+        }
+        readStatement(createQuery("token(depot), arrival FROM by_depot", 0) + " LIMIT 2", 100);
+        moveAllRows();
+
+        assertThat(fixture.selectRows(
+                        "SELECT token(depot), arrival FROM by_depot WHERE token(depot) > %s AND token(depot) <= %d"
+                                .formatted(values.getLast(), BOUNDS[1])))
+                .extracting(List::getLast)
+                .containsOnly(moveCount - 1);
+    }
+
+    @Test
+    void warnsAStatementThatMayContinueAfterTheLimitOfAWholeScan() {
+        readStatement("SELECT token(depot) FROM by_depot LIMIT 30", 100);
+        moveAllRows();
+
+        readStatement(
+                "SELECT token(depot) FROM by_depot WHERE token(depot) > %s LIMIT 30".formatted(values.getLast()), 100);
+
+        assertThat(warnings).hasSize(1);
     }
 
     @Test
@@ -82,9 +166,8 @@ final class TokenRangeScanTest {
     }
 
     @Test
-    void repeatedRangeReadsTheCurrentRowsAndReleasesThePreviousCut() {
-        readQuarter("arrival FROM by_depot", 0, 100);
-        readQuarter("arrival FROM by_depot", 1, 100);
+    void nextScanReadsTheCurrentRowsAndReleasesThePreviousCut() {
+        IntStream.range(0, 4).forEach(quarter -> readQuarter("arrival FROM by_depot", quarter, 100));
         moveAllRows();
         values.clear();
 
@@ -96,15 +179,28 @@ final class TokenRangeScanTest {
     }
 
     @Test
-    void anotherClientReadsTheCurrentRows() {
-        readQuarter("arrival FROM by_depot", 0, 100);
-        moveAllRows();
+    void repeatedRangeReadsTheCurrentRowsAfterASecondIfNoRowHasMoved() {
+        fixture.database.hasKeyHistory = true;
+        fixture.executeQuery("DROP MATERIALIZED VIEW by_arrival");
+        readQuarter("arrival FROM by_depot", 1, 100);
+        ALL_IDS.forEach(id -> fixture.executeQuery("UPDATE loads SET arrival = 99 WHERE id = " + id));
+        fixture.database.advanceTime(Duration.ofSeconds(1));
         values.clear();
-        fixture.client = new ClientState("library", 99, null).withSuperuser("admin");
 
         readQuarter("arrival FROM by_depot", 1, 100);
 
-        assertThat(values).containsOnly(moveCount);
+        assertThat(values).containsOnly(99);
+        assertThat(warnings).isEmpty();
+        assertThat(fixture.database.getSnapshotCount()).isOne();
+    }
+
+    @Test
+    void statementOnOneTokenReadsTheCurrentRows() {
+        String query = "SELECT id FROM by_depot WHERE token(depot) = token(20)";
+        assertThat(fixture.selectValues(query)).containsExactly(13);
+        moveAllRows();
+
+        assertThat(fixture.selectValues(query)).containsExactly(6);
     }
 
     @Test
@@ -121,7 +217,7 @@ final class TokenRangeScanTest {
 
     @ParameterizedTest(name = "lost snapshots: {0}")
     @ValueSource(booleans = {false, true})
-    void scanThatOutlastsItsCutWarnsOnceAndContinuesInANewOne(boolean losesSnapshots) {
+    void scanThatOutlastsItsCutWarnsEachClientAndContinuesInANewOne(boolean losesSnapshots) {
         readQuarter("arrival FROM by_depot", 0, 100);
         moveAllRows();
         if (losesSnapshots) {
@@ -133,10 +229,30 @@ final class TokenRangeScanTest {
 
         readQuarter("arrival FROM by_depot", 1, 3);
         moveAllRows();
+        selectClient(1);
         readQuarter("arrival FROM by_depot", 2, 3);
 
         assertThat(values).containsOnly(moveCount - 1);
-        assertThat(warnings).singleElement().asString().contains("missing or repeated");
+        assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("missing or repeated"));
+    }
+
+    @Test
+    void scansAfterOneThatLostItsCutReturnEachRowOnceAndLaterHaveNoWarning() {
+        for (int quarter = 0; quarter < 4; quarter++) {
+            readQuarter("id FROM by_depot", quarter, 100);
+            moveAllRows();
+            if (quarter == 1) {
+                fixture.database.loseSnapshots();
+            }
+        }
+        assertScanReturnsEachRowOnce(1);
+        assertScanReturnsEachRowOnce(1);
+
+        fixture.database.advanceTime(Duration.ofMinutes(10));
+        warnings.clear();
+        assertScanReturnsEachRowOnce(1);
+
+        assertThat(warnings).isEmpty();
     }
 
     @Test
@@ -154,10 +270,34 @@ final class TokenRangeScanTest {
                 .formatted(selection, BOUNDS[quarter], BOUNDS[quarter + 1]);
     }
 
+    private void selectClient(int clientIndex) {
+        fixture.client = new ClientState("library", 100 + clientIndex, null).withSuperuser("admin");
+    }
+
+    private void assertScanReturnsEachRowOnce(int clientCount) {
+        scanQuarters(clientCount);
+        assertThat(values).containsExactlyInAnyOrderElementsOf(ALL_IDS);
+    }
+
+    /** Each quarter takes over a second, so each statement attempts to refresh the cut. */
+    private void scanQuarters(int clientCount) {
+        values.clear();
+        for (int quarter = 0; quarter < 4; quarter++) {
+            selectClient(quarter % clientCount);
+            readQuarter("id FROM by_depot", quarter, 100);
+            moveAllRows();
+            fixture.database.advanceTime(Duration.ofMillis(1010));
+        }
+    }
+
     private void readQuarter(String selection, int quarter, int pageSize) {
+        readStatement(createQuery(selection, quarter), pageSize);
+    }
+
+    private void readStatement(String query, int pageSize) {
         byte[] pagingState = null;
         do {
-            QueryResult.Rows page = fixture.selectPage(createQuery(selection, quarter), pageSize, pagingState);
+            QueryResult.Rows page = fixture.selectPage(query, pageSize, pagingState);
             QueryFixture.decodeRows(page).forEach(row -> values.add(row.getFirst()));
             warnings.addAll(page.warnings());
             pagingState = page.pagingState();

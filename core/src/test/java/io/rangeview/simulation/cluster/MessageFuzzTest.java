@@ -12,16 +12,14 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.DecodingException;
-import io.rangeview.coordinator.scan.ScanTable;
 import io.rangeview.metrics.Counters.Counter;
-import io.rangeview.request.RetainedCut;
-import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.Table;
 import io.rangeview.simulation.ByteMutator;
 import io.rangeview.simulation.SimulatedDisk;
 import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.simulation.paging.ScanDirectoryTest;
 import io.rangeview.transport.Channel;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -216,9 +214,7 @@ final class MessageFuzzTest {
         cluster.getMachine(0).callNode(node -> {
             var _ = node.getDatabase().findTraceStore().fetchTrace(traceId);
             for (long scanId = 0; scanId < 16; scanId++) {
-                var _ = node.getDatabase()
-                        .sendScanRequest(new ScanTable.Request(
-                                scanId, KeyRange.ofKey(new byte[] {1}), null, new RetainedCut(List.of()), false));
+                var _ = node.getDatabase().sendScanRequest(ScanDirectoryTest.createFirstReport(scanId));
             }
         });
         awaitJob(cluster, startJob(cluster, JobKind.BACKUP, WHOLE_BACKUP));

@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one attempt to read a page of a statement on a part of the token ring. All such statements of one scan read one cut of the whole view, which the
- * {@link ScanTable} names. If that is unusable, the page takes a new one, and has a warning unless the view has lost no key in between.
+ * Makes one attempt to read a page of a statement on a part of the token ring. All such statements read one cut of the whole view, which the
+ * {@link ScanTable} offers. If that is unusable, the page takes a new one, and has a warning unless the view has lost no key in between.
  */
 final class SharedCutPager {
     private final CutScanner cuts;
@@ -27,8 +27,12 @@ final class SharedCutPager {
     private final KeyRange keys;
     private final Function<PageSnapshots, CompletableFuture<ScannedPage>> scanner;
 
-    private record CutPage(ScannedPage page, RetainedCut cut) {
-        ScannedPage addCursor() {
+    /** @param hasAllKeys whether the view has lost no key between the previous cut and {@code cut} */
+    private record CutPage(ScannedPage page, RetainedCut cut, boolean hasAllKeys) {
+        ScannedPage finishPage(boolean requiresWarning) {
+            if (requiresWarning) {
+                CutPager.addLostCutWarning(page);
+            }
             return page.end() == null ? page : page.withCursor(new CutCursor(cut, 0, RemovedRows.NONE));
         }
     }
@@ -47,82 +51,116 @@ final class SharedCutPager {
 
     /** Returns whether the statement can be one of several that together read all rows. No key has the minimum token. */
     static boolean isPartOfScan(CutScanner cuts) {
-        if (!cuts.isTokenScan()
-                || !cuts.isRequired()
-                || cuts.select().limit.term() != null
-                || !cuts.attempt().execution().database().supportsSharedCuts()) {
+        if (!cuts.isTokenScan() || !cuts.isRequired()) {
             return false;
         }
+        KeyRange keys = joinRanges(cuts.ranges());
         KeyRange allKeys = RowKeys.getTokenKeyRange(cuts.select().table.id(), Long.MIN_VALUE + 1, Long.MAX_VALUE);
-        return !joinRanges(cuts.ranges()).intersect(allKeys).equals(allKeys);
+        boolean isSingleToken = RowKeys.getToken(keys.end()) - RowKeys.getToken(keys.start()) == 1;
+        return !isSingleToken && !keys.intersect(allKeys).equals(allKeys);
     }
 
     /** @param ownCutReader reads the page in a cut of the statement's own keys, which needs fewer nodes */
     CompletableFuture<ScannedPage> readFirstPage(Supplier<CompletableFuture<ScannedPage>> ownCutReader) {
         Supplier<CompletableFuture<ScannedPage>> fallback =
                 () -> ownCutReader.get().thenApply(CutPager::addLostCutWarning);
-        return sendRequest(null, null, false)
-                .thenCompose(response -> response.isEmpty()
-                        ? fallback.get()
-                        : fallBackIfUnavailable(readAndReportPage(response.get().cut()), fallback));
+        return sendRequest(null)
+                .thenCompose(response -> response.map(ScanTable.Response::offer)
+                        .map(offer -> fallBackIfUnavailable(readAndReportPage(offer), fallback))
+                        .orElseGet(fallback));
     }
 
     CompletableFuture<ScannedPage> readLaterPage(CutCursor cursor) {
         return fallBackIfUnavailable(
-                continueCut(cursor.cut()).thenApply(CutPage::addCursor),
+                continueCut(cursor.cut()).thenApply(result -> result.finishPage(!result.hasAllKeys())),
                 () -> CutPager.scanCurrentRows(execution, scanner));
     }
 
+    private CompletableFuture<ScannedPage> readAndReportPage(ScanTable.Offer offer) {
+        cuts.attempt().checkDeadline();
+        return readPage(offer)
+                .thenCompose(result -> sendRequest(createReport(offer, result)).thenCompose(response -> {
+                    ScanTable.Offer nextOffer =
+                            response.map(ScanTable.Response::offer).orElse(null);
+                    if (nextOffer == null) {
+                        return CompletableFuture.completedFuture(
+                                result.finishPage(response.map(ScanTable.Response::requiresWarning)
+                                        .orElse(true)));
+                    }
+                    result.page().rows().releaseMemory();
+                    return readAndReportPage(nextOffer);
+                }));
+    }
+
     /** A serial statement must see the writes since the previous one, so it cannot continue in its cut. */
-    private CompletableFuture<ScannedPage> readAndReportPage(@Nullable RetainedCut foundCut) {
-        return (foundCut == null || execution.options().isSerial() ? replaceCut(foundCut) : continueCut(foundCut))
-                .thenCompose(result -> sendRequest(
-                                foundCut, result.cut(), result.page().end() != null)
-                        .thenCompose(response -> {
-                            if (response.isEmpty()) {
-                                return CompletableFuture.completedFuture(
-                                        CutPager.addLostCutWarning(result.addCursor()));
-                            }
-                            RetainedCut concurrentCut = response.get().cut();
-                            if (concurrentCut == null) {
-                                return CompletableFuture.completedFuture(result.addCursor());
-                            }
-                            result.page().rows().releaseMemory();
-                            return readAndReportPage(concurrentCut);
-                        }));
+    private CompletableFuture<CutPage> readPage(ScanTable.Offer offer) {
+        RetainedCut cut = offer.cut();
+        if (cut == null || offer.isBalanced() || execution.options().isSerial()) {
+            return replaceCut(cut);
+        }
+        return offer.isRefreshDue() ? refreshCut(cut) : continueCut(cut);
+    }
+
+    private ScanTable.Report createReport(ScanTable.Offer offer, CutPage result) {
+        boolean hasMorePages = result.page().end() != null;
+        boolean hasLimit = cuts.select().limit.term() != null;
+        long rowLimit = cuts.select().limit.evaluateLimit(execution.scope());
+        ScanTable.Statement statement = new ScanTable.Statement(
+                execution.client().writerId(),
+                RowKeys.getToken(keys.start()),
+                RowKeys.getToken(keys.end()),
+                hasLimit,
+                hasLimit && (hasMorePages || result.page().rows().getRowCount() >= rowLimit));
+        // Each concurrent serial statement begins a generation, so they would repeat each other's pages.
+        boolean isRepeatable = !execution.options().isSerial() || offer.cut() == null || offer.isBalanced();
+        return new ScanTable.Report(statement, offer, result.cut(), result.hasAllKeys(), hasMorePages, isRepeatable);
     }
 
     private CompletableFuture<CutPage> continueCut(RetainedCut retainedCut) {
         ViewCut cut = cuts.findCut(retainedCut);
         return cut.resumeSnapshots()
                 .thenCompose(_ -> scanner.apply(cuts.createSnapshots(cut)))
-                .thenApply(page -> new CutPage(page, retainedCut))
+                .thenApply(page -> new CutPage(page, retainedCut, true))
                 .exceptionallyCompose(failure -> CutPager.isCutUnusable(failure)
                         ? replaceCut(retainedCut)
                         : CompletableFuture.failedFuture(failure));
     }
 
+    /** Reads a new cut if it has all keys of {@code previousCut}, and otherwise continues in that. */
+    private CompletableFuture<CutPage> refreshCut(RetainedCut previousCut) {
+        return cuts.runInNewCut(
+                        cut -> cut.hasAllKeysOf(previousCut)
+                                .thenCompose(hasAllKeys -> hasAllKeys
+                                        ? scanNewCut(cut, true)
+                                        : CompletableFuture.<CutPage>failedFuture(
+                                                RequestException.createExpiredPage())),
+                        _ -> true)
+                .exceptionallyCompose(failure -> CutPager.isCutUnusable(failure)
+                        ? continueCut(previousCut)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     private CompletableFuture<CutPage> replaceCut(@Nullable RetainedCut previousCut) {
         return cuts.runInNewCut(
-                cut -> (previousCut == null ? CompletableFuture.completedFuture(true) : cut.hasAllKeysOf(previousCut))
-                        .thenCompose(hasAllKeys -> scanner.apply(cuts.createSnapshots(cut))
-                                .thenApply(page -> new CutPage(
-                                        hasAllKeys ? page : CutPager.addLostCutWarning(page), cut.retainSnapshots()))),
+                cut -> (previousCut == null ? CompletableFuture.completedFuture(false) : cut.hasAllKeysOf(previousCut))
+                        .thenCompose(hasAllKeys -> scanNewCut(cut, hasAllKeys)),
                 _ -> true);
     }
 
-    /** Scans of one client that read other columns are told apart, so they can overlap. */
-    private CompletableFuture<Optional<ScanTable.Response>> sendRequest(
-            @Nullable RetainedCut foundCut, @Nullable RetainedCut usedCut, boolean hasMorePages) {
+    private CompletableFuture<CutPage> scanNewCut(ViewCut cut, boolean hasAllKeys) {
+        return scanner.apply(cuts.createSnapshots(cut))
+                .thenApply(page -> new CutPage(page, cut.retainSnapshots(), hasAllKeys));
+    }
+
+    /** Statements that read other columns belong to other scans, so they need not share a cut. */
+    private CompletableFuture<Optional<ScanTable.Response>> sendRequest(ScanTable.@Nullable Report report) {
+        int viewId = cuts.select().table.id();
         List<Integer> columnIds =
                 cuts.select().layout.getColumns().stream().map(Column::id).toList();
-        long scanId = Hashes.combine(
-                Hashes.combine(
-                        execution.client().writerId(), cuts.select().table.id()),
-                columnIds.hashCode());
+        long scanId = Hashes.combine(viewId, columnIds.hashCode());
         return execution
                 .database()
-                .sendScanRequest(new ScanTable.Request(scanId, keys, foundCut, usedCut, hasMorePages))
+                .sendScanRequest(new ScanTable.Request(scanId, viewId, report))
                 .thenApply(response -> {
                     response.map(ScanTable.Response::unusedCut)
                             .ifPresent(cut -> cuts.findCut(cut).close());
