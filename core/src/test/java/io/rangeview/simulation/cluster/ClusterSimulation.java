@@ -215,6 +215,9 @@ final class ClusterSimulation {
             operator.changeSchema(Ledger::addTables);
             waitForTables(Operator.PERMANENT_TABLE_IDS.size() + 1);
             expiryClients.start();
+            if (scenario == Scenario.INTERRUPTED_LEADERS) {
+                expiryClients.startLongEpisodes();
+            }
         }
         if (cutClient != null) {
             cutClient.start();

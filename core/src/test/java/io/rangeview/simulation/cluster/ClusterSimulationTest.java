@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.slf4j.LoggerFactory;
 
@@ -166,6 +167,19 @@ final class ClusterSimulationTest {
     @EnumSource(names = {"LEDGER", "TRANSACTIONS"})
     void replacementLogsKeepEveryPromise(Workload workload) {
         runSurvivorScenario(Scenario.REPLACEMENT_LOGS, workload, "logging_replacement");
+    }
+
+    /** Each run fails without one of the rules in journal/design/two-failure-rules.md. */
+    @ParameterizedTest
+    @CsvSource({
+        "OUTDATED_SURVIVORS, SHIPMENTS, 0",
+        "INTERRUPTED_LEADERS, SHIPMENTS, 2",
+        "INTERRUPTED_LEADERS, EXPIRIES, 0",
+        "STALLED_REPLACEMENTS, SHIPMENTS, 0",
+        "UNFINISHED_BATCHES, TRANSACTIONS, 2"
+    })
+    void survivorsKeepEachRule(Scenario scenario, Workload workload, long seed) {
+        assertThat(new ClusterSimulation(scenario, workload, seed).run().readCount()).isPositive();
     }
 
     /** Runs three seeds with only random faults, and one that must reach {@code eventName} before those start. */

@@ -88,6 +88,21 @@ final class ExpiryClients {
         });
     }
 
+    /** Also renews ten single leases a second, and reads each for longer than an outage, in which its renewal may be uncommitted. */
+    void startLongEpisodes() {
+        simulator.schedule(SECOND_NANOS / 10, () -> {
+            if (!isStopped) {
+                Episode episode = new Episode();
+                int lease = nextLease++;
+                sendRequest(
+                        "grant",
+                        (database, schema) -> database.write(createWrite(schema, lease, createGrant(lease, 2))),
+                        _ -> renewAndWatchLease(episode));
+                startLongEpisodes();
+            }
+        });
+    }
+
     void stop() {
         isStopped = true;
     }
@@ -116,7 +131,7 @@ final class ExpiryClients {
                     episode.checkRenewal();
                 }));
         for (int index = 0; index < REQUESTS_PER_KIND; index++) {
-            scheduleNearExpiry(() -> readLease(episode));
+            scheduleNearExpiry(() -> readLease(episode, random.nextInt(4) == 0, false));
             scheduleNearExpiry(() -> sendRequest(
                     "condition",
                     (database, schema) -> database.writeIf(requireLease(createEmptyUpdate(schema, renewed + 2), true)),
@@ -131,8 +146,18 @@ final class ExpiryClients {
         }
     }
 
-    private void readLease(Episode episode) {
-        boolean readsView = random.nextInt(4) == 0;
+    private void renewAndWatchLease(Episode episode) {
+        int lease = episode.firstLease;
+        simulator.schedule(SECOND_NANOS / 2, () -> sendRequest(
+                "renewal",
+                (database, schema) -> database.writeIf(requireLease(createWrite(schema, lease, createGrant(lease, 0)), true)),
+                _ -> {}));
+        for (int seconds : List.of(5, 7, 14)) {
+            simulator.schedule(seconds * SECOND_NANOS, () -> readLease(episode, true, true));
+        }
+    }
+
+    private void readLease(Episode episode, boolean readsView, boolean hasGrantExpired) {
         sendRequest(
                 "read",
                 (database, schema) -> {
@@ -143,6 +168,7 @@ final class ExpiryClients {
                 },
                 result -> {
                     episode.wasHidden |= result.rowCount() == 0;
+                    episode.isRenewed |= hasGrantExpired && result.rowCount() > 0;
                     episode.checkRenewal();
                 });
     }

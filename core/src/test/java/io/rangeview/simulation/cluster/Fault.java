@@ -64,5 +64,13 @@ public enum Fault {
     /** A running replica's rows are damaged, and both other replicas of one of its ranges crash. */
     DRIFT_OF_SURVIVOR,
     /** One node's worker tasks take seconds, so that its replicas fall behind while its event loop answers. */
-    SLOW_WORKERS
+    SLOW_WORKERS,
+
+    // FenceFaults describes the following ones.
+    OLD_DISK_BESIDE_LAGGING_REPLICA,
+    EXCUSED_SURVIVOR,
+    UNANNOUNCED_COMMIT,
+    UNSYNCED_LEADER,
+    STALLED_REPLACEMENT,
+    INTERRUPTED_BATCHES
 }

@@ -226,6 +226,13 @@ final class FaultSchedule {
             case TWO_DEAD_NODES_WITHOUT_SNAPSHOTS -> destroyTwoNodesWithoutSnapshots(machine);
             case OLD_DISK_OF_SURVIVOR -> new SurvivorFaults(cluster, replicaFaults).restoreOldDiskOfSurvivor();
             case DRIFT_OF_SURVIVOR -> new SurvivorFaults(cluster, replicaFaults).damageRowsOfSurvivor();
+            case OLD_DISK_BESIDE_LAGGING_REPLICA ->
+                new FenceFaults(cluster, replicaFaults).restoreOldDiskBesideLaggingReplica();
+            case EXCUSED_SURVIVOR -> new FenceFaults(cluster, replicaFaults).excuseIsolatedSurvivor();
+            case UNANNOUNCED_COMMIT -> new FenceFaults(cluster, replicaFaults).crashLeaderAfterUnannouncedCommit();
+            case UNSYNCED_LEADER -> new FenceFaults(cluster, replicaFaults).crashLeaderWithUnsyncedEntries();
+            case STALLED_REPLACEMENT -> new FenceFaults(cluster, replicaFaults).stallReplacement();
+            case INTERRUPTED_BATCHES -> new FenceFaults(cluster, replicaFaults).interruptBatches();
             case VIEW_LAG -> {
                 AtomicBoolean isActive = new AtomicBoolean(true);
                 reportViewLag(

@@ -234,9 +234,13 @@ public final class Machine {
         return isRunning() && node.listReplicaGroups(_ -> true).stream().anyMatch(filter);
     }
 
-    boolean isFencedSurvivor(int range) {
+    boolean hasGroup(int range, Predicate<RaftGroup> filter) {
         return isRunning()
-                && node.listReplicaGroups(other -> other == range).stream().anyMatch(RaftGroup::isFencedSurvivor);
+                && node.listReplicaGroups(other -> other == range).stream().anyMatch(filter);
+    }
+
+    boolean isFencedSurvivor(int range) {
+        return hasGroup(range, RaftGroup::isFencedSurvivor);
     }
 
     boolean isSkipInjected() {

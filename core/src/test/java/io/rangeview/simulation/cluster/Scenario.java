@@ -110,7 +110,13 @@ enum Scenario {
             Fault.CRASH,
             Fault.ADD_NODE,
             Fault.REMOVE_NODE,
-            Fault.REPAIR);
+            Fault.REPAIR),
+    /** Replicas that lack committed entries are left without a leader, so that only the rules of a fenced survivor keep them from serving. */
+    OUTDATED_SURVIVORS(Fault.OLD_DISK_BESIDE_LAGGING_REPLICA, Fault.EXCUSED_SURVIVOR),
+    /** Leaders of a bare majority fail while their logs or commit indexes differ from the survivor's. */
+    INTERRUPTED_LEADERS(Fault.UNANNOUNCED_COMMIT, Fault.UNSYNCED_LEADER),
+    STALLED_REPLACEMENTS(Fault.STALLED_REPLACEMENT),
+    UNFINISHED_BATCHES(Fault.INTERRUPTED_BATCHES);
 
     /** Mixed scenarios omit these, which compose other faults or have a scenario of their own. */
     private static final Set<Fault> COMPOSED_FAULTS = Set.of(
@@ -118,7 +124,13 @@ enum Scenario {
             Fault.TWO_DEAD_NODES_WITHOUT_SNAPSHOTS,
             Fault.OLD_DISK_OF_SURVIVOR,
             Fault.DRIFT_OF_SURVIVOR,
-            Fault.SLOW_WORKERS);
+            Fault.SLOW_WORKERS,
+            Fault.OLD_DISK_BESIDE_LAGGING_REPLICA,
+            Fault.EXCUSED_SURVIVOR,
+            Fault.UNANNOUNCED_COMMIT,
+            Fault.UNSYNCED_LEADER,
+            Fault.STALLED_REPLACEMENT,
+            Fault.INTERRUPTED_BATCHES);
 
     private static final Set<Fault> SITE_FAULTS = Set.of(Fault.SITE_LOSS, Fault.PREFERRED_SITE_CHANGE);
     private static final Set<Fault> FIVE_VOTER_FAULTS =
@@ -168,8 +180,8 @@ enum Scenario {
         if (this == SLOW_REPLICAS && random.nextBoolean()) {
             return ClusterShape.drawWithLayout(random, ReplicaLayout.TWO_WITNESSES);
         }
-        if (this == OLD_SURVIVORS) {
-            // Any further node would reveal the old disk.
+        if (this == OLD_SURVIVORS || this == OUTDATED_SURVIVORS || this == INTERRUPTED_LEADERS) {
+            // Any further node would reveal the old disk, or be outside a range.
             return ClusterShape.draw(random).withNodeCount(3);
         }
         if (hasSites()) {
@@ -188,6 +200,7 @@ enum Scenario {
     private boolean hasWitnesses() {
         return this == REPLACEMENT_LOGS
                 || this == DRIFTED_SURVIVORS
+                || this == STALLED_REPLACEMENTS
                 || EnumSet.range(WITNESS_DEAD_NODE, WITNESS_MIXED_SITES).contains(this);
     }
 

@@ -21,9 +21,7 @@ import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.SubscriberMessage;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Checks at each send, from the stores' writes and the earlier messages alone, that batching within a turn has reordered nothing:
@@ -42,7 +40,7 @@ public final class SendOrderChecker {
 
     private final SimulatedCluster cluster;
     private final RangeLayout layout;
-    private final Set<WriteKey> storedWrites = new HashSet<>();
+    private final Map<WriteKey, EntryKey> entriesByWrite = new HashMap<>();
     private final Map<CallKey, WriteKey> writesByCall = new HashMap<>();
     private final Map<Long, Integer> rangesByChain = new HashMap<>();
     private final Map<Replica, Long> reportedIndexes = new HashMap<>();
@@ -51,6 +49,8 @@ public final class SendOrderChecker {
     private long frameCheckCount;
 
     private record WriteKey(long sessionId, long sequence) {}
+
+    private record EntryKey(int range, long index) {}
 
     private record CallKey(long coordinatorId, int shardIndex, long callId) {}
 
@@ -96,8 +96,8 @@ public final class SendOrderChecker {
             rangesByChain.put(record.getChain(index), range);
             WriteOutcome outcome = record.getEntry(index).outcome();
             if (outcome != null) {
-                storedWrites.add(
-                        new WriteKey(outcome.id().sessionId(), outcome.id().sequence()));
+                entriesByWrite.putIfAbsent(
+                        new WriteKey(outcome.id().sessionId(), outcome.id().sequence()), new EntryKey(range, index));
             }
         }
     }
@@ -132,10 +132,12 @@ public final class SendOrderChecker {
             reader.readVarInt(); // The attempt.
             if (write != null && Reply.readFrom(reader) instanceof Reply.Success) {
                 answerCheckCount++;
-                if (!storedWrites.contains(write)) {
+                EntryKey entry = entriesByWrite.get(write);
+                if (entry == null) {
                     throw new AssertionError(
                             "node " + sender.nodeId() + " has answered " + write + ", which no store has");
                 }
+                cluster.getSurvivorChecker().checkAnswer(entry.range(), entry.index());
             }
         }
     }

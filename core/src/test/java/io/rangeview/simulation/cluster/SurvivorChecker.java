@@ -19,11 +19,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks two rules of a sole survivor from the stores, logs and messages. Clients would notice a break only after further faults.
+ * Checks three rules of a sole survivor from the stores, logs and messages. Clients would notice a break only after further faults.
  *
  * <ul>
  *   <li>No live frame has a chain that follows an entry which has overwritten a damaged row.
  *   <li>A witness may release only entries that the logs of two replicas with rows have held.
+ *   <li>No write is acknowledged that only the survivor and witnesses can have synced.
  * </ul>
  */
 final class SurvivorChecker {
@@ -34,6 +35,10 @@ final class SurvivorChecker {
 
     /** By range, the highest log index of each machine that has stored the range's rows. */
     private final Map<Integer, Map<Machine, Long>> logIndexesByRange = new HashMap<>();
+
+    private final Map<Integer, AnswerLimit> answerLimitsByRange = new HashMap<>();
+
+    private record AnswerLimit(long lastIndex, long endNanos) {}
 
     SurvivorChecker(SimulatedCluster cluster, RangeLayout layout) {
         this.cluster = cluster;
@@ -61,6 +66,20 @@ final class SurvivorChecker {
                     && !ImageKeys.isImageKey(put.key())) {
                 recordWrongChains(ChangeLogRecord.decode(put.value()));
             }
+        }
+    }
+
+    /** Records that no second replica syncs an entry of {@code range} after {@code lastIndex} for {@code durationNanos}. */
+    void limitAnswers(int range, long lastIndex, long durationNanos) {
+        answerLimitsByRange.put(
+                range, new AnswerLimit(lastIndex, cluster.getSimulator().getNowNanos() + durationNanos));
+    }
+
+    void checkAnswer(int range, long index) {
+        AnswerLimit limit = answerLimitsByRange.get(range);
+        if (limit != null && index > limit.lastIndex() && cluster.getSimulator().getNowNanos() < limit.endNanos()) {
+            throw new AssertionError(
+                    "entry " + index + " of range " + range + " is acknowledged, but no replacement has synced it");
         }
     }
 
