@@ -126,6 +126,9 @@ public final class RaftHost {
         HostedGroup group = new HostedGroup(context, groupId, epoch, log, applied, stateMachine);
         groups.put(groupId, group);
         entryBudget.markCacheChanged();
+        if (stateMachine.retainsLogAtOpening()) {
+            group.retainEntriesAfter(0);
+        }
         group.maintainLog();
         group.scheduleFlush();
         return group;

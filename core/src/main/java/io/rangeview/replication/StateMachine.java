@@ -14,6 +14,11 @@ public interface StateMachine {
     /** Announces entries that the log has appended, and that may never be committed. It runs inside the host, so it may only query the group. */
     default void handleAppend(List<Entry> entries) {}
 
+    /** Returns whether the group must open as after {@link RaftGroup#retainEntriesAfter} with 0. */
+    default boolean retainsLogAtOpening() {
+        return false;
+    }
+
     /** Reports that the leader, the term or this replica's role changed. */
     void handleLeaderChange();
 

@@ -2,6 +2,7 @@ package io.rangeview.table.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangeview.cluster.RangePlacement;
 import io.rangeview.metrics.Counters;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
@@ -153,6 +154,13 @@ public final class RangeMember implements StateMachine {
 
     public RangeKeyspace getKeyspace() {
         return keyspace;
+    }
+
+    /** A restart forgets which entries only this replica and the witnesses hold. */
+    @Override
+    public boolean retainsLogAtOpening() {
+        List<RangePlacement> ranges = environment.getMetadata().ranges();
+        return !ranges.isEmpty() && !ranges.get(keyspace.range()).witnesses().isEmpty();
     }
 
     @Override
@@ -409,7 +417,7 @@ public final class RangeMember implements StateMachine {
     private void retainUnconfirmedEntries() {
         if (replica != null && replica.getDriftDetector().isSoleSurvivor()) {
             group.retainEntriesAfter(replica.getDriftDetector().getConfirmedIndex());
-        } else if (!isSuspect || (!group.isLeader() && getReplicaIds().contains(group.getLeaderId()))) {
+        } else if ((!isSuspect && (replica == null || replica.getVerifier().wasVerifiedSinceOpening())) || (!group.isLeader() && getReplicaIds().contains(group.getLeaderId()))) {
             group.retainEntriesAfter(Long.MAX_VALUE);
         }
     }

@@ -20,10 +20,12 @@ import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sole survivor finds that it has drifted, so it can send no snapshot. Other ranges fill its log before the intact replicas return. */
 final class DriftedSurvivorRecoveryTest {
@@ -37,8 +39,10 @@ final class DriftedSurvivorRecoveryTest {
             List.of(findReplica(cluster, range, 0), findReplica(cluster, range, 1));
     private final Machine survivor = findReplica(cluster, range, 2);
 
-    @Test
-    void returningReplicasReplayTheLogAndReplaceTheSurvivor() {
+    /** The survivor restarts before it can have found its drift, afterwards, or never. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15, -1})
+    void returningReplicasReplayTheLogAndReplaceTheSurvivor(int restartSeconds) {
         cluster.writeRows(survivor, 1, 1, 10);
         cluster.runFor(Duration.ofSeconds(2));
         WriteSet writes = new WriteSet();
@@ -50,6 +54,12 @@ final class DriftedSurvivorRecoveryTest {
         cluster.runFor(Duration.ofMillis(300));
         intactReplicas.forEach(Machine::crash);
         cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        if (restartSeconds >= 0) {
+            cluster.runFor(Duration.ofSeconds(restartSeconds));
+            survivor.getDisk().getBaseStore().flush();
+            survivor.crash();
+            survivor.start();
+        }
         cluster.runFor(Duration.ofSeconds(15));
         fillLogOfSurvivor();
 
@@ -70,7 +80,10 @@ final class DriftedSurvivorRecoveryTest {
         int busyId = IntStream.range(1, 1000)
                 .filter(id -> getRange(id) != range)
                 .filter(id -> metadata.ranges().get(getRange(id)).getVoters().contains(getNodeId(survivor)))
-                .findFirst()
+                .boxed()
+                .min(Comparator.comparingLong(id -> intactReplicas.stream()
+                        .filter(dead -> metadata.ranges().get(getRange(id)).getVoters().contains(getNodeId(dead)))
+                        .count()))
                 .orElseThrow();
         for (int writeIndex = 0; writeIndex < 400; writeIndex++) {
             cluster.waitFor(cluster.startWrite(survivor, busyId, List.of(ShipmentCluster.createUpsert(0, 1, 4000))));
