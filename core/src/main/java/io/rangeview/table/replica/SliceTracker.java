@@ -30,10 +30,10 @@ import org.slf4j.LoggerFactory;
 final class SliceTracker {
     private static final Logger LOGGER = LoggerFactory.getLogger(SliceTracker.class);
 
-    /** The sizes are sampled once the change log has grown by a quarter, within these bounds. */
+    /** The sizes are sampled once the change log has doubled, within these bounds. */
     private static final int MIN_SAMPLING_INTERVAL_BYTES = 256 << 10;
 
-    private static final int MAX_SAMPLING_INTERVAL_BYTES = 16 << 20;
+    private static final int MAX_SAMPLING_INTERVAL_BYTES = 64 << 20;
 
     /** A table gets new slices once it has grown by this factor, so all its scans together read at most 4/3 of its size. */
     private static final int REFILL_GROWTH_FACTOR = 4;
@@ -90,7 +90,7 @@ final class SliceTracker {
 
     void handleTick() {
         long logBytes = replica.getChangeLogExtent().byteCount();
-        long samplingBytes = Math.clamp(sampledLogBytes / 4, MIN_SAMPLING_INTERVAL_BYTES, MAX_SAMPLING_INTERVAL_BYTES);
+        long samplingBytes = Math.clamp(sampledLogBytes, MIN_SAMPLING_INTERVAL_BYTES, MAX_SAMPLING_INTERVAL_BYTES);
         boolean isSamplingDue =
                 logBytes - sampledLogBytes >= environment.faults().getChunkSize((int) samplingBytes);
         if (isSamplingDue && !isBusy && !replica.isDamaged()) {
