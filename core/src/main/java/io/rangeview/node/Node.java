@@ -1,5 +1,7 @@
 package io.rangeview.node;
 
+import io.rangeview.table.replica.BaseReplica;
+import java.util.Optional;
 import io.rangeview.backup.RemovalMonitor;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
@@ -81,11 +83,11 @@ public final class Node {
     }
 
     /** Reads the state of every shard from the calling thread, so only the single-threaded simulation may call it. */
-    public boolean hasUnresolvedMismatch(int range) {
+    public Optional<BaseReplica> findReplica(int range) {
         return shards.stream()
                 .flatMap(shard -> shard.getReplicas().listReplicas().stream())
                 .filter(replica -> replica.getRange() == range)
-                .anyMatch(replica -> replica.getVerifier().hasUnresolvedMismatch());
+                .findFirst();
     }
 
     /** Returns the Raft groups of the base replicas whose range satisfies {@code rangeFilter}. Only the single-threaded simulation may call this. */

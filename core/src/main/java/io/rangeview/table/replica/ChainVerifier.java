@@ -1,5 +1,6 @@
 package io.rangeview.table.replica;
 
+import io.rangeview.table.slice.SliceDigests;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
@@ -92,6 +93,11 @@ public final class ChainVerifier {
     /** Returns whether a majority has confirmed all that the replica had applied before it opened; a restart forgets mismatches. */
     boolean wasVerifiedSinceOpening() {
         return detector.getMajorityIndex() >= openingIndex;
+    }
+
+    /** Returns the digests at the applied index, which only the event loop may read. */
+    public SliceDigests getSliceDigests() {
+        return survivorAudit.getSliceDigests();
     }
 
     boolean areOtherVotersDamaged() {

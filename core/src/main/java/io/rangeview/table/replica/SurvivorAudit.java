@@ -75,6 +75,10 @@ final class SurvivorAudit {
         reads.addBatch(batch.position().index(), batch.readPartitions());
     }
 
+    SliceDigests getSliceDigests() {
+        return slices.getDigests();
+    }
+
     void handleTick() {
         slices.handleTick();
     }

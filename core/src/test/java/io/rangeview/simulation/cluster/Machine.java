@@ -1,5 +1,6 @@
 package io.rangeview.simulation.cluster;
 
+import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
@@ -227,7 +228,11 @@ public final class Machine {
     }
 
     public boolean hasUnresolvedMismatch(int range) {
-        return isNodeStarted && node.hasUnresolvedMismatch(range);
+        return findReplica(range).filter(replica -> replica.getVerifier().hasUnresolvedMismatch()).isPresent();
+    }
+
+    Optional<BaseReplica> findReplica(int range) {
+        return isNodeStarted ? node.findReplica(range) : Optional.empty();
     }
 
     boolean hasGroup(Predicate<RaftGroup> filter) {

@@ -2,6 +2,8 @@ package io.rangeview.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.codec.FeatureVersions;
+import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
@@ -17,16 +19,27 @@ import io.rangeview.table.state.RangeState;
 public final class SliceDigestChecker {
     private SliceDigestChecker() {}
 
-    /** Returns the number of slices that it has compared. It skips a table whose rows have drifted from its digest. */
-    public static int checkSlices(StoreReader store, RangeKeyspace keyspace) {
+    /**
+     * Checks the digests that an audit would use now, and the stored ones that it would use after a restart. The replica must apply no entry
+     * meanwhile. Returns the number of stored slices that it has compared.
+     */
+    public static int checkSlices(Machine machine, RangeKeyspace keyspace) {
+        StoreReader store = machine.getDisk().getBaseStore();
         RangeState state = RangeState.load(store, keyspace);
+        BaseReplica replica = machine.findReplica(keyspace.range()).orElseThrow();
+        int liveCount = compareSlices(replica.getVerifier().getSliceDigests().copyDigests(), store, state, keyspace);
         StoredSlices stored = StoredSlices.loadRecord(store, keyspace);
-        if (state == null
-                || stored == null
-                || !stored.digests().addEntries(new ChangeLog(store, keyspace), stored.index(), 1)) {
-            return 0;
+        if (liveCount > 0 && machine.getMetadata().features().activeVersion() >= FeatureVersions.DATA_PATH) {
+            assertThat(stored).as("stored slices of range %d on %s", keyspace.range(), machine).isNotNull();
         }
-        SliceDigests slices = stored.digests();
+        // A restart discards a record that is behind the trimmed change log.
+        return stored != null && stored.digests().addEntries(new ChangeLog(store, keyspace), stored.index(), 1)
+                ? compareSlices(stored.digests(), store, state, keyspace)
+                : 0;
+    }
+
+    /** It skips a table whose rows have drifted from its digest. */
+    private static int compareSlices(SliceDigests slices, StoreReader store, RangeState state, RangeKeyspace keyspace) {
         slices.removeTables(tableId -> state.getSchema().findBaseTable(tableId) == null);
         int checkedCount = 0;
         for (int tableId : slices.listTableIds()) {

@@ -339,7 +339,7 @@ public final class StoredRows {
         ClusterMetadata metadata = cluster.getLatestMetadata();
         for (int range = 0; range < metadata.ranges().size(); range++) {
             for (Machine holder : findHolders(cluster, metadata, range)) {
-                SliceDigestChecker.checkSlices(getStore(holder, false), new RangeKeyspace(metadata.getLayout(), range));
+                SliceDigestChecker.checkSlices(holder, new RangeKeyspace(metadata.getLayout(), range));
             }
         }
     }

@@ -269,7 +269,7 @@ final class SliceDigestTest {
 
     private static int countCheckedSlices(Machine machine) {
         return SliceDigestChecker.checkSlices(
-                machine.getDisk().getBaseStore(), new RangeKeyspace(new RangeLayout(1), 0));
+                machine, new RangeKeyspace(new RangeLayout(1), 0));
     }
 
     private void setChunkDivisor(int divisor) {
