@@ -1,7 +1,5 @@
 package io.rangeview.node;
 
-import io.rangeview.table.replica.BaseReplica;
-import java.util.Optional;
 import io.rangeview.backup.RemovalMonitor;
 import io.rangeview.backup.format.BackupStorage;
 import io.rangeview.cluster.metadata.ReplicatedMetadataService;
@@ -19,6 +17,7 @@ import io.rangeview.view.gate.ViewGate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

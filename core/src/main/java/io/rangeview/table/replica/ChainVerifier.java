@@ -1,6 +1,5 @@
 package io.rangeview.table.replica;
 
-import io.rangeview.table.slice.SliceDigests;
 import io.rangeview.raft.Membership;
 import io.rangeview.replication.QuorumStatus.WaitCause;
 import io.rangeview.replication.RaftGroup;
@@ -10,6 +9,7 @@ import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.drift.ChainReport;
 import io.rangeview.table.drift.DriftDetector;
 import io.rangeview.table.drift.FollowerLag;
+import io.rangeview.table.slice.SliceDigests;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;

@@ -417,7 +417,8 @@ public final class RangeMember implements StateMachine {
     private void retainUnconfirmedEntries() {
         if (replica != null && replica.getDriftDetector().isSoleSurvivor()) {
             group.retainEntriesAfter(replica.getDriftDetector().getConfirmedIndex());
-        } else if ((!isSuspect && (replica == null || replica.getVerifier().wasVerifiedSinceOpening())) || (!group.isLeader() && getReplicaIds().contains(group.getLeaderId()))) {
+        } else if ((!isSuspect && (replica == null || replica.getVerifier().wasVerifiedSinceOpening()))
+                || (!group.isLeader() && getReplicaIds().contains(group.getLeaderId()))) {
             group.retainEntriesAfter(Long.MAX_VALUE);
         }
     }

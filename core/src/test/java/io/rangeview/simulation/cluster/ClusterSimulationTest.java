@@ -179,7 +179,8 @@ final class ClusterSimulationTest {
         "UNFINISHED_BATCHES, TRANSACTIONS, 2"
     })
     void survivorsKeepEachRule(Scenario scenario, Workload workload, long seed) {
-        assertThat(new ClusterSimulation(scenario, workload, seed).run().readCount()).isPositive();
+        assertThat(new ClusterSimulation(scenario, workload, seed).run().readCount())
+                .isPositive();
     }
 
     /** Runs three seeds with only random faults, and one that must reach {@code eventName} before those start. */

@@ -148,10 +148,13 @@ final class ExpiryClients {
 
     private void renewAndWatchLease(Episode episode) {
         int lease = episode.firstLease;
-        simulator.schedule(SECOND_NANOS / 2, () -> sendRequest(
-                "renewal",
-                (database, schema) -> database.writeIf(requireLease(createWrite(schema, lease, createGrant(lease, 0)), true)),
-                _ -> {}));
+        simulator.schedule(
+                SECOND_NANOS / 2,
+                () -> sendRequest(
+                        "renewal",
+                        (database, schema) ->
+                                database.writeIf(requireLease(createWrite(schema, lease, createGrant(lease, 0)), true)),
+                        _ -> {}));
         for (int seconds : List.of(5, 7, 14)) {
             simulator.schedule(seconds * SECOND_NANOS, () -> readLease(episode, true, true));
         }

@@ -1,6 +1,5 @@
 package io.rangeview.simulation.cluster;
 
-import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.NodeInfo;
@@ -21,6 +20,7 @@ import io.rangeview.simulation.SimulatedProcess;
 import io.rangeview.simulation.Simulator;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.space.DiskReservations;
+import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.view.gate.ViewGate;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -228,7 +228,9 @@ public final class Machine {
     }
 
     public boolean hasUnresolvedMismatch(int range) {
-        return findReplica(range).filter(replica -> replica.getVerifier().hasUnresolvedMismatch()).isPresent();
+        return findReplica(range)
+                .filter(replica -> replica.getVerifier().hasUnresolvedMismatch())
+                .isPresent();
     }
 
     Optional<BaseReplica> findReplica(int range) {

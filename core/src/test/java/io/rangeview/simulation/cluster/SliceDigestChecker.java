@@ -3,12 +3,12 @@ package io.rangeview.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.codec.FeatureVersions;
-import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.RangeKeyspace;
+import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.RowStorage;
 import io.rangeview.table.slice.SliceDigests;
@@ -30,7 +30,9 @@ public final class SliceDigestChecker {
         int liveCount = compareSlices(replica.getVerifier().getSliceDigests().copyDigests(), store, state, keyspace);
         StoredSlices stored = StoredSlices.loadRecord(store, keyspace);
         if (liveCount > 0 && machine.getMetadata().features().activeVersion() >= FeatureVersions.DATA_PATH) {
-            assertThat(stored).as("stored slices of range %d on %s", keyspace.range(), machine).isNotNull();
+            assertThat(stored)
+                    .as("stored slices of range %d on %s", keyspace.range(), machine)
+                    .isNotNull();
         }
         // A restart discards a record that is behind the trimmed change log.
         return stored != null && stored.digests().addEntries(new ChangeLog(store, keyspace), stored.index(), 1)

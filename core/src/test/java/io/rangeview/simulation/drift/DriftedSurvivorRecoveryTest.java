@@ -82,7 +82,8 @@ final class DriftedSurvivorRecoveryTest {
                 .filter(id -> metadata.ranges().get(getRange(id)).getVoters().contains(getNodeId(survivor)))
                 .boxed()
                 .min(Comparator.comparingLong(id -> intactReplicas.stream()
-                        .filter(dead -> metadata.ranges().get(getRange(id)).getVoters().contains(getNodeId(dead)))
+                        .filter(dead ->
+                                metadata.ranges().get(getRange(id)).getVoters().contains(getNodeId(dead)))
                         .count()))
                 .orElseThrow();
         for (int writeIndex = 0; writeIndex < 400; writeIndex++) {

@@ -268,8 +268,7 @@ final class SliceDigestTest {
     }
 
     private static int countCheckedSlices(Machine machine) {
-        return SliceDigestChecker.checkSlices(
-                machine, new RangeKeyspace(new RangeLayout(1), 0));
+        return SliceDigestChecker.checkSlices(machine, new RangeKeyspace(new RangeLayout(1), 0));
     }
 
     private void setChunkDivisor(int divisor) {
