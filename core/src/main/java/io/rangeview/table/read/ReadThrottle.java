@@ -449,6 +449,13 @@ public final class ReadThrottle {
         return shortQueue.countUnfinishedReads() >= QUEUEING_READ_COUNT;
     }
 
+    /** Charges the messages of a short read that has got the result of another. */
+    public void chargeSharedResult(int resultBytes) {
+        var meter = new ReadMeter(ReadMeter.Listener.NONE, 0);
+        meter.countResultBytes(resultBytes);
+        scheduler.chargeRead(CostScheduler.ReadKind.SHORT, meter.computeCost());
+    }
+
     /** See {@link CostScheduler#isLimitingReads}. */
     public boolean isLimitingReads() {
         return scheduler.isLimitingReads();

@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers equal view reads from one scan. Otherwise each read of a busy partition that is not cached would read the disk. Only the shard's event
@@ -25,6 +27,7 @@ final class SharedReads {
     static final int MAX_SHARED_RESULT_BYTES = 256 << 10;
 
     private final Scanner scanner;
+    private final IntConsumer sharingListener;
     private final Map<Key, Group> openGroups = new HashMap<>();
 
     interface Scanner {
@@ -73,8 +76,10 @@ final class SharedReads {
         }
     }
 
-    SharedReads(Scanner scanner) {
+    /** {@code sharingListener} gets the size of each result that has needed no scan of its own. */
+    SharedReads(Scanner scanner, IntConsumer sharingListener) {
         this.scanner = scanner;
+        this.sharingListener = sharingListener;
     }
 
     void startRead(ProofRequirement requirement, long deadlineNanos, Consumer<Outcome> callback) {
@@ -104,13 +109,15 @@ final class SharedReads {
 
     private void finishScan(Key key, Group group, Outcome outcome) {
         openGroups.remove(key, group);
-        boolean isShared = isShareable(outcome.reply());
+        ReadResult sharedResult = findShareableResult(outcome.reply());
         for (int index = 0; index < group.members.size(); index++) {
             Member member = group.members.get(index);
-            if (member.equals(group.servedPrefix.strictestMember())
-                    || (isShared && index < group.servedPrefix.memberCount())) {
+            if (member.equals(group.servedPrefix.strictestMember())) {
                 member.callback().accept(outcome);
-            } else if (isShared) {
+            } else if (sharedResult != null && index < group.servedPrefix.memberCount()) {
+                sharingListener.accept(sharedResult.rows().length);
+                member.callback().accept(outcome);
+            } else if (sharedResult != null) {
                 joinGroup(key, member);
             } else {
                 scanner.submitScan(
@@ -120,10 +127,12 @@ final class SharedReads {
     }
 
     /** A retained snapshot belongs to one reader, and a refusal may depend on its arrival or deadline. */
-    private static boolean isShareable(Reply reply) {
+    private static @Nullable ReadResult findShareableResult(Reply reply) {
         return reply instanceof Reply.Success(ReadResult result)
-                && result != null
-                && result.snapshotIds().isEmpty()
-                && result.rows().length <= MAX_SHARED_RESULT_BYTES;
+                        && result != null
+                        && result.snapshotIds().isEmpty()
+                        && result.rows().length <= MAX_SHARED_RESULT_BYTES
+                ? result
+                : null;
     }
 }

@@ -56,8 +56,7 @@ final class ViewSnapshotReader {
     private final ViewReplicaControl control;
     private final RetainedSnapshots retainedSnapshots;
     private final MemoryAccount cutMemory;
-    private final SharedReads sharedReads = new SharedReads((requirement, runStarter, deadlineNanos, callback) ->
-            submitScan(requirement, runStarter, null, deadlineNanos, callback));
+    private final SharedReads sharedReads;
     private final Map<Integer, Long> unprovenExpiryNanosByViewId = new ConcurrentHashMap<>();
 
     /**
@@ -96,6 +95,10 @@ final class ViewSnapshotReader {
         this.control = control;
         this.retainedSnapshots = retainedSnapshots;
         this.cutMemory = cutMemory;
+        this.sharedReads = new SharedReads(
+                (requirement, runStarter, deadlineNanos, callback) ->
+                        submitScan(requirement, runStarter, null, deadlineNanos, callback),
+                readThrottle::chargeSharedResult);
     }
 
     /** The read checks {@code requirement} again as it opens the snapshot. */

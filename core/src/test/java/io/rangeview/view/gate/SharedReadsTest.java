@@ -27,8 +27,9 @@ final class SharedReadsTest {
             new ShipmentCluster(1, 3).getMachine(0).getProcess().getShard(0);
     private final ArrayDeque<Scan> scans = new ArrayDeque<>();
     private final List<Long> answeredArrivals = new ArrayList<>();
-    private final SharedReads reads =
-            new SharedReads((_, runStarter, _, callback) -> scans.add(new Scan(runStarter, callback)));
+    private final List<Integer> chargedByteCounts = new ArrayList<>();
+    private final SharedReads reads = new SharedReads(
+            (_, runStarter, _, callback) -> scans.add(new Scan(runStarter, callback)), chargedByteCounts::add);
 
     private record Scan(Supplier<ProofRequirement> runStarter, Consumer<Outcome> callback) {
         /** Returns the arrival that the gate must satisfy. */
@@ -49,6 +50,7 @@ final class SharedReadsTest {
         scans.remove().returnRows(10);
 
         assertThat(answeredArrivals).containsExactly(1L, 3L, 2L);
+        assertThat(chargedByteCounts).containsExactly(10, 10);
         assertThat(scans).isEmpty();
     }
 
