@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class HedgeTimer {
     private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final int MEDIANS_PER_TIMEOUT = 2;
 
     /** Each sample moves the estimate of the median toward itself by this fraction. */
@@ -22,7 +22,7 @@ final class HedgeTimer {
 
     private final ShardRuntime runtime;
     private final ArrayDeque<Deadline> deadlines = new ArrayDeque<>();
-    private long timeoutNanos = MAX_TIMEOUT_NANOS / 4;
+    private long timeoutNanos = MAX_TIMEOUT_NANOS / 8;
     private boolean isScheduled;
 
     /** The wait of one group for the commit of one entry. */

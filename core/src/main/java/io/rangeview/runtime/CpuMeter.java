@@ -14,6 +14,14 @@ public interface CpuMeter {
      */
     double measureIdleShare();
 
+    /**
+     * Returns the share of the node's CPU time that other processes and the kernel had in the last {@link #measureIdleShare}. It is 1 while unknown, and
+     * under a CPU quota, where the node has no CPU of its own.
+     */
+    default double getForeignShare() {
+        return 1;
+    }
+
     default boolean isSaturated() {
         return measureIdleShare() < SATURATED_IDLE_SHARE;
     }

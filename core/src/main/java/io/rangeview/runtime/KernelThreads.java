@@ -19,8 +19,10 @@ final class KernelThreads {
     static final int CURRENT_THREAD_ID = 0;
 
     private static final int SCHED_OTHER = 0;
+    private static final int SCHED_FIFO = 1;
     private static final int SCHED_BATCH = 3;
     private static final int SCHED_IDLE = 5;
+    private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
     private static final int PRIO_PROCESS = 0;
 
     /** By {@code os.arch}; {@code sched_getattr} has the next number. glibc has functions for them only since 2.41. */
@@ -33,6 +35,8 @@ final class KernelThreads {
     /** Linked at their first use, which is only on Linux. */
     private static final class PriorityFunctions {
         static final MethodHandle GET_PRIORITY = OperatingSystem.findFunction("getpriority", JAVA_INT, JAVA_INT);
+        static final MethodHandle SET_SCHEDULER =
+                OperatingSystem.findFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
         static final MethodHandle SET_PRIORITY =
                 OperatingSystem.findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
     }
@@ -49,10 +53,21 @@ final class KernelThreads {
 
     /** Moves a thread into {@code SCHED_IDLE} or out of it, and returns whether the kernel allowed that. */
     static boolean setIdlePolicy(int threadId, boolean isIdle) {
-        MethodHandle setScheduler = OperatingSystem.findFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
-        int policy = isIdle ? SCHED_IDLE : SCHED_OTHER;
+        return setPolicy(threadId, isIdle ? SCHED_IDLE : SCHED_OTHER, 0);
+    }
+
+    /**
+     * Moves a thread into {@code SCHED_FIFO}, or out of it for a {@code priority} of 0, and returns whether the kernel allowed that. The threads that it
+     * starts get the default policy.
+     */
+    static boolean setRealTimePriority(int threadId, int priority) {
+        return setPolicy(threadId, (priority == 0 ? SCHED_OTHER : SCHED_FIFO) | SCHED_RESET_ON_FORK, priority);
+    }
+
+    private static boolean setPolicy(int threadId, int policy, int priority) {
         try (Arena arena = Arena.ofConfined()) {
-            return (int) setScheduler.invokeExact(threadId, policy, arena.allocate(JAVA_INT)) == 0;
+            MemorySegment parameters = arena.allocateFrom(JAVA_INT, priority);
+            return (int) PriorityFunctions.SET_SCHEDULER.invokeExact(threadId, policy, parameters) == 0;
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call sched_setscheduler", failure);
         }

@@ -30,6 +30,7 @@ public final class LinuxCpuMeter implements CpuMeter {
     private final Path root;
     private @Nullable Sample lastSample;
     private double idleShare;
+    private double foreignShare = 1;
 
     private record Sample(long timeNanos, BitSet cpus, long idleTicks, long processTicks) {}
 
@@ -51,6 +52,7 @@ public final class LinuxCpuMeter implements CpuMeter {
         if (previous != null && nowNanos - previous.timeNanos() < MIN_INTERVAL_NANOS) {
             return idleShare;
         }
+        foreignShare = 1;
         try {
             lastSample = readSample(nowNanos);
             idleShare = previous == null ? 0 : computeIdleShare(previous, lastSample);
@@ -61,6 +63,12 @@ public final class LinuxCpuMeter implements CpuMeter {
         return idleShare;
     }
 
+    @Override
+    public synchronized double getForeignShare() {
+        return foreignShare;
+    }
+
+    /** Also updates {@link #foreignShare}. */
     private double computeIdleShare(Sample start, Sample end) throws IOException {
         long elapsedNanos = end.timeNanos() - start.timeNanos();
         if (elapsedNanos > MAX_INTERVAL_NANOS
@@ -70,10 +78,13 @@ public final class LinuxCpuMeter implements CpuMeter {
         }
         double elapsedTicks = (double) elapsedNanos / TICK_NANOS;
         double quotaCpus = readQuotaCpus();
-        double idleCpus = Math.min(
-                (end.idleTicks() - start.idleTicks()) / elapsedTicks,
-                quotaCpus - (end.processTicks() - start.processTicks()) / elapsedTicks);
-        return Math.clamp(idleCpus / Math.min(quotaCpus, end.cpus().cardinality()), 0, 1);
+        double idleCpus = (end.idleTicks() - start.idleTicks()) / elapsedTicks;
+        double processCpus = (end.processTicks() - start.processTicks()) / elapsedTicks;
+        int cpuCount = end.cpus().cardinality();
+        if (quotaCpus >= cpuCount) {
+            foreignShare = Math.clamp(1 - (idleCpus + processCpus) / cpuCount, 0, 1);
+        }
+        return Math.clamp(Math.min(idleCpus, quotaCpus - processCpus) / Math.min(quotaCpus, cpuCount), 0, 1);
     }
 
     private Sample readSample(long nowNanos) throws IOException {

@@ -1,7 +1,5 @@
 package io.rangeview.runtime;
 
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +57,7 @@ public enum ThreadPriority {
     }
 
     /** Applies this priority to the calling thread and those that it starts. Only Linux has a nice value per thread. */
-    @SuppressWarnings({"restricted", "ThreadPriorityCheck"})
+    @SuppressWarnings("ThreadPriorityCheck")
     public void applyToCurrentThread() {
         if (!OperatingSystem.isLinux()) {
             return;
@@ -68,13 +66,12 @@ public enum ThreadPriority {
             Thread.currentThread().setPriority(Thread.MIN_PRIORITY); // Marks the thread for runInForeground.
         }
         try {
-            MethodHandle nice = OperatingSystem.findFunction("nice", ValueLayout.JAVA_INT);
-            int niceValue = (int) nice.invokeExact(niceIncrement);
+            boolean isNiceValueSet = KernelThreads.setNiceIncrement(KernelThreads.CURRENT_THREAD_ID, niceIncrement);
             boolean isSliceSet = KernelThreads.setScheduling(TimeUnit.MICROSECONDS.toNanos(sliceMicros), isBatch);
             LOGGER.debug(
-                    "Thread {} has the nice value {} and {} time slice",
+                    "Thread {} has {} nice value and {} time slice",
                     Thread.currentThread().getName(),
-                    niceValue,
+                    isNiceValueSet ? "its own" : "the inherited",
                     isSliceSet ? "a short" : "the default");
         } catch (Throwable failure) {
             LOGGER.warn("A worker thread keeps the default priority: {}", failure.toString());

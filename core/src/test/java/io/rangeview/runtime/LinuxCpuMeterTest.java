@@ -11,10 +11,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** In each test the process may use CPUs 1 to 3 and 5, of which 5 is offline. In one second it uses 0.3 CPUs, and 1.5 are idle. */
 final class LinuxCpuMeterTest {
     private final Simulator simulator = new Simulator(1);
+
+    private LinuxCpuMeter meter;
 
     @TempDir
     Path root;
@@ -50,8 +54,19 @@ final class LinuxCpuMeterTest {
         assertThat(measureIdleShare()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"max, 0.4", "200000, 1"})
+    void countsTheRestAsForeignAndEverythingUnderAQuota(String quota, double expectedShare) throws IOException {
+        writeFile("proc/self/cgroup", "0::/\n");
+        writeFile("sys/fs/cgroup/cpu.max", quota + " 100000\n");
+
+        measureIdleShare();
+
+        assertThat(meter.getForeignShare()).isCloseTo(expectedShare, within(1e-9));
+    }
+
     private double measureIdleShare() throws IOException {
-        var meter = new LinuxCpuMeter(new SimulatedClock(simulator), root);
+        meter = new LinuxCpuMeter(new SimulatedClock(simulator), root);
         writeFile("proc/self/status", "Name:\tjava\nCpus_allowed_list:\t1-3,5\n");
         writeTimes(0);
         assertThat(meter.measureIdleShare()).as("the first sample").isZero();

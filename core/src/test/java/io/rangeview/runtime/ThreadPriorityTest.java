@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -20,6 +21,7 @@ class ThreadPriorityTest {
     private static final int NICE_FIELD = 19;
     private static final int POLICY_FIELD = 41;
     private static final int SCHED_OTHER = 0;
+    private static final int SCHED_FIFO = 1;
     private static final int SCHED_BATCH = 3;
 
     @Test
@@ -71,6 +73,40 @@ class ThreadPriorityTest {
 
         assertThat(workerPolicy.get()).isEqualTo(SCHED_BATCH);
         assertThat(childPolicy.get()).isEqualTo(SCHED_OTHER);
+    }
+
+    @Test
+    void doesNotAddTheNiceValueOfTheStartingThread() throws Exception {
+        assumeTrue(readNiceValue() + ThreadPriority.FOREGROUND.getNiceIncrement() < 19);
+        FutureTask<Integer> childValue = new FutureTask<>(() -> {
+            ThreadPriority.FOREGROUND.applyToCurrentThread();
+            return readNiceValue();
+        });
+
+        Thread.ofPlatform().start(() -> {
+            ThreadPriority.WORKER.applyToCurrentThread();
+            Thread.ofPlatform().start(childValue);
+        });
+
+        assertThat(childValue.get()).isEqualTo(readNiceValue() + ThreadPriority.FOREGROUND.getNiceIncrement());
+    }
+
+    @Test
+    void givesALoopTheRealTimePolicyForAWhileAndNeverItsChildren() throws Exception {
+        var scheduling = new RealTimeScheduling();
+        FutureTask<List<Integer>> policies = new FutureTask<>(() -> {
+            scheduling.setLoopRealTime(true);
+            int loopPolicy = readStatField(POLICY_FIELD);
+            FutureTask<Integer> childPolicy = new FutureTask<>(() -> readStatField(POLICY_FIELD));
+            Thread.ofPlatform().start(childPolicy);
+            scheduling.setLoopRealTime(false);
+            return List.of(loopPolicy, childPolicy.get(), readStatField(POLICY_FIELD));
+        });
+
+        Thread.ofPlatform().start(policies);
+
+        assertThat(policies.get())
+                .containsExactly(scheduling.isPermitted() ? SCHED_FIFO : SCHED_OTHER, SCHED_OTHER, SCHED_OTHER);
     }
 
     private static int readNiceValue() throws IOException {

@@ -15,11 +15,29 @@ final class LoadEstimator {
 
     private static final double FULL_PRESSURE_SHARE = 0.8;
 
+    /** Real-time threads starve all others, so the node must have its CPUs almost to itself. Each pair of limits is a hysteresis. */
+    private static final double MAX_FOREIGN_SHARE_TO_START = 0.2;
+
+    private static final double MAX_FOREIGN_SHARE = 0.3;
+
+    /** Threads seldom compete for CPUs that are less busy. */
+    private static final double MIN_BUSY_SHARE_TO_START = 0.4;
+
+    private static final double MIN_BUSY_SHARE = 0.3;
+
+    /** Leaves a CPU to the workers, the compiler and the stores, whatever the loop takes. */
+    private static final double MIN_REAL_TIME_CPU_COUNT = 2;
+
+    /** The kernel suspends a real-time thread that takes more of a second. */
+    private static final double MAX_REAL_TIME_UTILIZATION = 0.95;
+
     private final CpuMeter cpuMeter;
     private final double cpuCount;
     private double foregroundShare;
     private double busyShare;
     private double loopUtilization;
+    private double foreignShare = 1;
+    private boolean needsRealTime;
 
     /** @param cpuCount the CPUs for the loop and its workers */
     LoadEstimator(CpuMeter cpuMeter, double cpuCount) {
@@ -39,6 +57,19 @@ final class LoadEstimator {
         foregroundShare += SMOOTHING_FACTOR * (newForegroundShare - foregroundShare);
         busyShare += SMOOTHING_FACTOR * (newBusyShare - busyShare);
         loopUtilization += SMOOTHING_FACTOR * (newLoopUtilization - loopUtilization);
+        foreignShare += SMOOTHING_FACTOR * ((measuresCpus ? cpuMeter.getForeignShare() : 1) - foreignShare);
+        needsRealTime = cpuCount >= MIN_REAL_TIME_CPU_COUNT
+                && foreignShare <= (needsRealTime ? MAX_FOREIGN_SHARE : MAX_FOREIGN_SHARE_TO_START)
+                && busyShare >= (needsRealTime ? MIN_BUSY_SHARE : MIN_BUSY_SHARE_TO_START);
+    }
+
+    /** Returns whether the node's own threads, and hardly any others, compete for its CPUs. */
+    boolean needsRealTimeLogWriter() {
+        return needsRealTime;
+    }
+
+    boolean needsRealTimeLoop() {
+        return needsRealTime && loopUtilization < MAX_REAL_TIME_UTILIZATION;
     }
 
     /** Returns the busy share of the node's CPUs, including the kernel and other processes. */

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.rangeview.runtime.CpuMeter;
 import io.rangeview.runtime.EventLoop;
+import io.rangeview.runtime.RealTimeScheduling;
 import io.rangeview.runtime.Stage;
 import io.rangeview.runtime.StageTimes;
 import io.rangeview.runtime.ThreadPriority;
@@ -146,12 +147,15 @@ public final class NettyEventLoop implements EventLoop {
         return pacer.getIntervalNanos();
     }
 
-    /** Starts to pace the turns by the load of this loop and its foreground {@code workers}, and to report that load as their pressure. */
-    void startPacing(ThreadWorkerPool workers) {
+    /** Starts to pace the turns by the load of this loop and its foreground {@code workers}, and to report that load as their pressure. It also decides the scheduling policy. */
+    void startPacing(ThreadWorkerPool workers, boolean schedulesLogWriter) {
+        RealTimeScheduling scheduling = new RealTimeScheduling();
         scheduleRepeatedly(LoadEstimator.SAMPLE_INTERVAL_NANOS, () -> {
             load.addSample(getUtilization(), workers.getBusyWorkerCount(), pacer.hasBatchableRate());
             workers.setMinPressure(load.getPressure());
             pacer.setLoad(load.getBusyShare(), load.getLoopUtilization(), workers.getPressure());
+            scheduling.setLoopRealTime(load.needsRealTimeLoop());
+            scheduling.setLogWriterRealTime(schedulesLogWriter && load.needsRealTimeLogWriter());
         });
     }
 

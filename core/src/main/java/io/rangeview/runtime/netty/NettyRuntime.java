@@ -66,7 +66,7 @@ public final class NettyRuntime {
                     ThreadPriority.BACKGROUND,
                     loop,
                     failStop);
-            loop.startPacing(foreground);
+            loop.startPacing(foreground, loopIndex == 0);
             loops.add(loop);
             pools.add(foreground);
             pools.add(background);

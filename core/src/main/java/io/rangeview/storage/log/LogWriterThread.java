@@ -1,5 +1,6 @@
 package io.rangeview.storage.log;
 
+import io.rangeview.runtime.RealTimeScheduling;
 import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.StorageException;
 import java.util.concurrent.Semaphore;
@@ -31,7 +32,10 @@ final class LogWriterThread {
     }
 
     void start(SegmentedRaftLog log) {
-        thread = Thread.ofPlatform().name("raft-log").daemon().start(() -> writeUntilStopped(log));
+        thread = Thread.ofPlatform()
+                .name(RealTimeScheduling.LOG_WRITER_THREAD_NAME)
+                .daemon()
+                .start(() -> writeUntilStopped(log));
     }
 
     void setTurnIntervalNanos(long intervalNanos) {

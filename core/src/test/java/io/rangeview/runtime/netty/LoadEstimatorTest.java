@@ -5,23 +5,14 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.rangeview.runtime.CpuMeter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadEstimatorTest {
     private double idleShare;
 
-    private final LoadEstimator estimator = new LoadEstimator(
-            new CpuMeter() {
-                @Override
-                public int getCpuCount() {
-                    return 2;
-                }
-
-                @Override
-                public double measureIdleShare() {
-                    return idleShare;
-                }
-            },
-            2);
+    private double foreignShare;
+    private LoadEstimator estimator = createEstimator(2);
 
     @Test
     void countsOtherProcessesAsLoadButNotAsPressure() {
@@ -53,6 +44,64 @@ class LoadEstimatorTest {
         addSamples(1, 1, 2);
 
         assertThat(estimator.getPressure()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, 0.2, 0.05, 0.8, true, true",
+        "2, 0.2, 0.05, 0.99, true, false",
+        "2, 0.2, 0.25, 0.8, false, false",
+        "2, 0.7, 0.05, 0.4, false, false",
+        "1, 0.2, 0.05, 0.8, false, false"
+    })
+    void needsRealTimeOnlyOnBusyCpusOfItsOwn(
+            int cpuCount,
+            double newIdleShare,
+            double newForeignShare,
+            double loopUtilization,
+            boolean isExpectedForLogWriter,
+            boolean isExpectedForLoop) {
+        estimator = createEstimator(cpuCount);
+        idleShare = newIdleShare;
+        foreignShare = newForeignShare;
+
+        addSamples(100, loopUtilization, 0.2);
+
+        assertThat(estimator.needsRealTimeLogWriter()).isEqualTo(isExpectedForLogWriter);
+        assertThat(estimator.needsRealTimeLoop()).isEqualTo(isExpectedForLoop);
+    }
+
+    @Test
+    void keepsRealTimeBesideALittleForeignLoadAndEndsItOnceTheCpusAreNotMeasured() {
+        idleShare = 0.2;
+        addSamples(100, 0.8, 0.5);
+        foreignShare = 0.25;
+        addSamples(100, 0.8, 0.5);
+        assertThat(estimator.needsRealTimeLoop()).isTrue();
+
+        estimator.addSample(0.8, 0.5, false);
+
+        assertThat(estimator.needsRealTimeLoop()).isFalse();
+    }
+
+    private LoadEstimator createEstimator(int cpuCount) {
+        CpuMeter meter = new CpuMeter() {
+            @Override
+            public int getCpuCount() {
+                return cpuCount;
+            }
+
+            @Override
+            public double measureIdleShare() {
+                return idleShare;
+            }
+
+            @Override
+            public double getForeignShare() {
+                return foreignShare;
+            }
+        };
+        return new LoadEstimator(meter, cpuCount);
     }
 
     private void addSamples(int sampleCount, double loopUtilization, double busyWorkerCount) {
