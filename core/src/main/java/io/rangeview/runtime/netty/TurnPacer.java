@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * for about six turns. So pacing trades latency for CPU time, and does so only where CPU time is scarce. Not thread-safe.
  *
  * <ul>
- *   <li>The interval is zero while the node's CPUs are less than a third busy, and is longest when few are idle.
+ *   <li>The interval is zero while the node's CPUs are less than a third busy, or a single one a quarter, and is longest when few are idle.
  *   <li>A loop that fills up while other CPUs are idle gets a short interval, which leaves it time to apply entries.
  *   <li>The rate of messages and log entries limits the interval, because a few clients have nothing to batch.
  * </ul>
@@ -20,7 +20,12 @@ final class TurnPacer {
     private static final double FULLY_PACED_BUSY_SHARE = 0.9;
 
     /** On a single CPU, flushes, collections and the log's syncs take their time from the loop, and need about half of it in bursts. */
-    private static final double SINGLE_CPU_FULLY_PACED_BUSY_SHARE = 0.45;
+    private static final double SINGLE_CPU_FULLY_PACED_BUSY_SHARE = 0.38;
+
+    private static final double SINGLE_CPU_UNPACED_BUSY_SHARE = 0.25;
+
+    /** Lengthens the interval where CPU time is scarcest: on a single CPU, and on several as their last idle time disappears. */
+    private static final double MAX_INTERVAL_FACTOR = 1.3;
 
     private static final long BUSY_LOOP_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
     private static final double UNPACED_LOOP_UTILIZATION = 0.5;
@@ -36,7 +41,8 @@ final class TurnPacer {
     /** Shorter waits are below the resolution of the kernel's timers. */
     private static final long MIN_DELAY_NANOS = 60_000;
 
-    private final double fullyPacedBusyShare;
+    private final boolean hasSingleCpu;
+    private double intervalFactor = 1;
     private long windowStartNanos;
     private long windowMessageCount;
     private long loadIntervalNanos;
@@ -46,7 +52,7 @@ final class TurnPacer {
 
     /** @param cpuCount that of the whole node */
     TurnPacer(int cpuCount, long nowNanos) {
-        fullyPacedBusyShare = cpuCount == 1 ? SINGLE_CPU_FULLY_PACED_BUSY_SHARE : FULLY_PACED_BUSY_SHARE;
+        hasSingleCpu = cpuCount == 1;
         windowStartNanos = nowNanos;
     }
 
@@ -55,7 +61,11 @@ final class TurnPacer {
      * @param pressure see {@link io.rangeview.runtime.WorkerPool#getPressure}. Expensive writes saturate a node at any message rate
      */
     void setLoad(double busyShare, double loopUtilization, double pressure) {
-        double scarcity = Ramp.computeFraction(busyShare, UNPACED_BUSY_SHARE, fullyPacedBusyShare);
+        double scarcity = hasSingleCpu
+                ? Ramp.computeFraction(busyShare, SINGLE_CPU_UNPACED_BUSY_SHARE, SINGLE_CPU_FULLY_PACED_BUSY_SHARE)
+                : Ramp.computeFraction(busyShare, UNPACED_BUSY_SHARE, FULLY_PACED_BUSY_SHARE);
+        double exhaustion = hasSingleCpu ? scarcity : Ramp.computeFraction(busyShare, FULLY_PACED_BUSY_SHARE, 1);
+        intervalFactor = 1 + exhaustion * (MAX_INTERVAL_FACTOR - 1);
         double loopLoad = Ramp.computeFraction(loopUtilization, UNPACED_LOOP_UTILIZATION, BUSY_LOOP_UTILIZATION);
         loadIntervalNanos =
                 (long) Math.max(scarcity * scarcity * MAX_INTERVAL_NANOS, loopLoad * BUSY_LOOP_INTERVAL_NANOS);
@@ -89,7 +99,8 @@ final class TurnPacer {
     }
 
     long getIntervalNanos() {
-        return Math.max(Math.min(loadIntervalNanos, rateIntervalNanos), pressureIntervalNanos);
+        return Math.max(
+                (long) (intervalFactor * Math.min(loadIntervalNanos, rateIntervalNanos)), pressureIntervalNanos);
     }
 
     /** Returns how long the next turn should wait. */

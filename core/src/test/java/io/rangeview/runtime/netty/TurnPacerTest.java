@@ -15,7 +15,7 @@ class TurnPacerTest {
 
     @Test
     void doesNotDelayTurnsAtTheRateOfFewClients() {
-        pacer.setLoad(1, 1, 0);
+        pacer.setLoad(0.9, 1, 0);
         finishWindow(1, 800);
 
         assertThat(pacer.getDelayNanos(WINDOW_NANOS)).isZero();
@@ -24,7 +24,7 @@ class TurnPacerTest {
 
     @Test
     void delaysTheRestOfTheIntervalUnderLoadAndStopsWhenTheLoadEnds() {
-        pacer.setLoad(1, 1, 0);
+        pacer.setLoad(0.9, 1, 0);
         finishWindow(1, 10_000);
 
         assertThat(pacer.getDelayNanos(WINDOW_NANOS + 100_000)).isEqualTo(900_000);
@@ -36,7 +36,7 @@ class TurnPacerTest {
 
     @Test
     void delaysTurnsWhileFewMessagesCarryManyEntries() {
-        pacer.setLoad(1, 1, 0);
+        pacer.setLoad(0.9, 1, 0);
         pacer.recordEntries(1200);
         finishWindow(1, 200);
 
@@ -44,7 +44,15 @@ class TurnPacerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 0.33, 0", "1, 0.45, 1000", "2, 0.33, 0", "2, 0.6167, 250", "2, 0.9, 1000", "8, 0.6167, 250"})
+    @CsvSource({
+        "1, 0.25, 0",
+        "1, 0.38, 1300",
+        "2, 1, 1300",
+        "2, 0.33, 0",
+        "2, 0.6167, 250",
+        "2, 0.9, 1000",
+        "8, 0.6167, 250"
+    })
     void followsTheBusyShareOfTheCpus(int cpuCount, double busyShare, long expectedMicros) {
         pacer = new TurnPacer(cpuCount, 0);
         pacer.setLoad(busyShare, 0.3, 0);
