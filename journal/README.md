@@ -171,6 +171,7 @@ describes today's.
 - [Pacing turns and syncs by the load](design/pacing-by-load.md)
 - [Applying entries on the event loop](design/inline-apply.md)
 - [What runs on the loop, and what the slowest writes wait for](design/threads-of-a-node.md)
+- [Real-time scheduling of the loops and the log writer](design/real-time-scheduling.md)
 - [Encoded frames, and view work on the loop](design/encoded-frames.md)
 - [Requests, feeds and pages: what shortening their paths gained](design/requests-feeds-pages.md)
 - [Sending one witness its entries late](design/deferred-witnesses.md)
