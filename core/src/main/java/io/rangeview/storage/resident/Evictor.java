@@ -4,7 +4,9 @@ import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.resident.LeafTree.CachePolicy;
+import io.rangeview.storage.resident.RowReplacementPolicy.Level;
 import io.rangeview.storage.resident.StoreState.Bypass;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
@@ -13,17 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Frees memory. Thread-safe.
  *
- * <p>While the pool is under pressure, a full leaf compresses and evicts its own cold rows, so that leaves stay nearly full. It is split
- * only if it has none, or has replaced them all. The pages for that come from a CLOCK hand, which visits the leaves in key order, lowers their use counts, evicts the
- * unused records, and packs the rest to the left.
+ * <p>While the pool is under pressure, a full leaf compresses and evicts those of its own rows that the {@link RowReplacementPolicy} allows,
+ * so that leaves stay nearly full. It is split only if it has none. The pages for that come from a <em>hand</em>, which visits the leaves in
+ * key order, does the same to all their rows, and packs the rest to the left.
  *
  * <p>The hand evicts rows that are read by scans whatever their use. So it waits while packing leaves or evicting the rows of {@link
  * LongScanRanges} frees pages.
  */
 final class Evictor {
-    /** A row is compressed up to this use count. */
-    private static final int MAX_COLD_USE_COUNT = 1;
-
     private static final int MIN_COMPRESSED_BYTES = 64;
 
     /** Rows that are read by scans are evicted only if packing this many leaves frees no page. */
@@ -35,6 +34,7 @@ final class Evictor {
     private static final int STEPS_PER_ADDED_PAGE = 16;
 
     private static final int MAX_STEPS_PER_TICK = 20_000;
+    private static final List<Level> LEVELS = List.of(Level.values());
 
     private final ResidentMemory memory;
     private final PagePool pool;
@@ -42,6 +42,7 @@ final class Evictor {
     private final ReentrantLock handLock = new ReentrantLock();
     private final LongAdder evictionCount = new LongAdder();
     private final LongScanRanges longScanRanges;
+    private final RowReplacementPolicy rowPolicy;
     private volatile long lastEvictionFlushNumber = -1;
     private volatile long lastLongScanEvictionFlushNumber = -1;
     private int handTreeIndex;
@@ -56,20 +57,25 @@ final class Evictor {
         this.pool = memory.pool();
         this.pageBytes = pool.getPageBytes();
         this.longScanRanges = new LongScanRanges(pool);
+        this.rowPolicy = new RowReplacementPolicy(memory.getTree(Family.ROWS));
+    }
+
+    RowReplacementPolicy getRowPolicy() {
+        return rowPolicy;
     }
 
     /**
      * Returns whether the latched {@code leaf} has room for a record of {@code recordBytes} at {@code index}, which is the result of {@link
-     * Leaf#findKey}. Otherwise it compacts or splits the leaf and unlatches it, and the caller searches again.
+     * Leaf#findKey}. Otherwise it evicts from, compacts or splits the leaf and unlatches it, and the caller searches again.
      */
     boolean makeRoom(LeafTree tree, Leaf leaf, int index, ByteSlice key, int recordBytes) {
-        int requiredBytes = index < 0
-                ? Leaf.SLOT_BYTES + recordBytes
-                : recordBytes <= leaf.getCapacity(index) ? 0 : recordBytes + LeafTree.SPARE_BYTES;
-        if (requiredBytes <= leaf.getFreeBytes()) {
+        int spareBytes = index < 0 ? 0 : LeafTree.SPARE_BYTES;
+        if (leaf.hasRoomFor(index, recordBytes, spareBytes)) {
             return true;
         }
-        reorganizeLeaf(tree, leaf, key, requiredBytes);
+        if (!(tree.hasRowsReadByKey() && rowPolicy.isSaturated() && tryReplaceRow(tree, leaf, index, recordBytes))) {
+            reorganizeLeaf(tree, leaf, key, recordBytes + (index < 0 ? Leaf.SLOT_BYTES : spareBytes));
+        }
         leaf.unlatch();
         return false;
     }
@@ -193,36 +199,48 @@ final class Evictor {
         leaf.foldUseMask();
         dropGarbage(tree, leaf, leaf.findKey(key), state);
         // A compaction must leave some room, or the next write repeats it. Under pressure, memory matters more.
-        boolean evictsInLeaf = tree.getPolicy() == CachePolicy.BY_KEY && pool.isUnderPressure();
         int maxUsedBytes = pageBytes - requiredBytes - pageBytes / (pool.isUnderPressure() ? 64 : 8);
-        if (evictsInLeaf) {
-            shrinkLeaf(tree, leaf, key, maxUsedBytes, state);
+        if (tree.getPolicy() == CachePolicy.BY_KEY && pool.isUnderPressure()) {
+            shrinkLeaf(tree, leaf, leaf.findKey(key), maxUsedBytes, state);
         }
         if (leaf.getUsedBytes() <= maxUsedBytes || leaf.getRecordCount() < 2) {
             tree.compactLeaf(leaf);
         } else {
-            leaf.replacedRowCount = 0;
             tree.splitLeaf(leaf, key);
         }
     }
 
-    /** Compresses and then evicts cold rows other than {@code key}, until the leaf has {@code maxUsedBytes}. */
-    private void shrinkLeaf(LeafTree tree, Leaf leaf, ByteSlice key, int maxUsedBytes, StoreState state) {
-        int keptIndex = leaf.findKey(key);
-        for (int index = 0; index < leaf.getRecordCount() && leaf.getUsedBytes() > maxUsedBytes; index++) {
-            if (index != keptIndex && Tags.getUseCount(leaf.getTag(index)) <= MAX_COLD_USE_COUNT) {
-                tryCompressRecord(tree, leaf, index, state);
+    /** Evicts one probationary row whose bytes a record of {@code recordBytes} can take, other than that at {@code keptIndex}. */
+    private boolean tryReplaceRow(LeafTree tree, Leaf leaf, int keptIndex, int recordBytes) {
+        StoreState state = memory.getState();
+        leaf.foldUseMask();
+        for (int index = 0; index < leaf.getRecordCount(); index++) {
+            if (index != keptIndex
+                    && Tags.isProbationary(leaf.getTag(index))
+                    && leaf.getCapacity(index) >= recordBytes
+                    && evictUnusedRecord(tree, leaf, index, state)) {
+                return true;
             }
         }
-        // A leaf that has replaced all its rows since the hand's visit has too many keys for one page.
-        int maxUseCount = leaf.replacedRowCount < leaf.getRecordCount() ? MAX_COLD_USE_COUNT : 0;
-        for (int useCount = 0; useCount <= maxUseCount; useCount++) {
-            keptIndex = leaf.findKey(key);
+        return false;
+    }
+
+    /** Takes the steps of the levels up to the current one, until the leaf has {@code maxUsedBytes}. It spares the record at {@code keptIndex}. */
+    private void shrinkLeaf(LeafTree tree, Leaf leaf, int keptIndex, int maxUsedBytes, StoreState state) {
+        Level maxLevel = tree.hasRowsReadByKey() ? rowPolicy.getLevel() : Level.EVICT_USED_ONCE;
+        int currentKeptIndex = keptIndex;
+        for (int ordinal = 0; ordinal <= maxLevel.ordinal(); ordinal++) {
+            Level level = LEVELS.get(ordinal);
             for (int index = leaf.getRecordCount() - 1; index >= 0 && leaf.getUsedBytes() > maxUsedBytes; index--) {
-                if (index != keptIndex
-                        && Tags.getUseCount(leaf.getTag(index)) == useCount
-                        && evictUnusedRecord(tree, leaf, index, state)) {
-                    leaf.replacedRowCount++;
+                long tag = leaf.getTag(index);
+                int useCount = Tags.getUseCount(tag);
+                if (index == currentKeptIndex) {
+                    continue;
+                }
+                if (useCount <= level.maxEvictedUseCount || (maxLevel.evictsRows() && Tags.isProbationary(tag))) {
+                    currentKeptIndex -= evictUnusedRecord(tree, leaf, index, state) && index < currentKeptIndex ? 1 : 0;
+                } else if (useCount <= level.maxCompressedUseCount) {
+                    compressRecord(tree, leaf, index, state);
                 }
             }
         }
@@ -322,27 +340,34 @@ final class Evictor {
         Leaf leaf = tree.latchLeaf(new ByteSlice(handKey));
         StoreState state = memory.getState();
         leaf.foldUseMask();
-        leaf.replacedRowCount = 0;
         // A scan that misses one key reads the disk, so evicting only the unused rows would make their neighbours
         // worthless.
-        int maxEvictedUseCount = tree.getPolicy() == CachePolicy.BY_SCAN ? Tags.MAX_USE_COUNT : 0;
-
-        for (int index = 0; index < leaf.getRecordCount(); index++) {
-            long tag = leaf.getTag(index);
-            int useCount = Tags.getUseCount(tag);
-            leaf.setTag(index, Tags.withUseCount(tag, Math.max(0, useCount - 1)));
-            boolean hasShrunk = useCount <= MAX_COLD_USE_COUNT && tryCompressRecord(tree, leaf, index, state);
-            boolean isEvicted = isGarbage(tree, leaf, index)
-                    ? tryEvictRecord(tree, leaf, index, state, useCount > 0)
-                    : useCount <= maxEvictedUseCount && !hasShrunk && evictUnusedRecord(tree, leaf, index, state);
-            index -= isEvicted ? 1 : 0;
+        boolean evictsAllRows =
+                tree.getPolicy() == CachePolicy.BY_SCAN || pool.getUsedBytes() > 2 * pool.getAvailableBytes();
+        for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
+            if (isGarbage(tree, leaf, index)) {
+                tryEvictRecord(tree, leaf, index, state, Tags.getUseCount(leaf.getTag(index)) > 0);
+            } else if (evictsAllRows || (Tags.isProbationary(leaf.getTag(index)) && rowPolicy.isSaturated())) {
+                evictUnusedRecord(tree, leaf, index, state);
+            }
         }
-
+        if (tree.getPolicy() == CachePolicy.BY_KEY) {
+            // Without its rare rows, a leaf would be packed with frequent ones, and the next misses would split it.
+            int maxUsedBytes = getUnpackedBytes();
+            shrinkLeaf(tree, leaf, -1, tree.hasRowsReadByKey() && leaf.hasUsedRecord() ? maxUsedBytes : 0, state);
+        }
+        if (!tree.hasRowsReadByKey()) {
+            leaf.halveUseCounts();
+        }
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
-
         leaf.unlatch();
+
+        long mergeCount = tree.getMergeCount();
         packLeaf(tree, lowKey);
+        if (tree.hasRowsReadByKey()) {
+            rowPolicy.recordVisit(tree.getMergeCount() != mergeCount);
+        }
 
         handKey = Objects.requireNonNullElse(highKey, RecordFormat.NO_BYTES);
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % memory.trees().size() : handTreeIndex;
@@ -350,22 +375,25 @@ final class Evictor {
 
     /** Moves records of the leaf at {@code lowKey} to its left neighbour if that is not full, and returns the next boundary, if any. */
     private byte @Nullable [] packLeaf(LeafTree tree, byte[] lowKey) {
-        int targetBytes = pageBytes * 31 / 32;
-        return tree.repackLeaves(lowKey, targetBytes - pageBytes * 5 / 32, targetBytes);
+        return tree.repackLeaves(lowKey, getUnpackedBytes(), pageBytes * 31 / 32);
     }
 
-    /** Compresses a clean row that is read by key, and returns whether it has shrunk. */
-    private boolean tryCompressRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
+    /** Returns the size up to which a leaf takes records from its right neighbour. */
+    private int getUnpackedBytes() {
+        return pageBytes * 26 / 32;
+    }
+
+    /** Compresses a clean row that is read by key. */
+    private void compressRecord(LeafTree tree, Leaf leaf, int index, StoreState state) {
         long tag = leaf.getTag(index);
         if (Tags.getDictionaryId(tag) != Tags.NO_DICTIONARY
                 || leaf.getCapacity(index) < MIN_COMPRESSED_BYTES
                 || Tags.hasFlag(tag, Tags.DELETION | Tags.EXTERNAL)
                 || !(Tags.hasFlag(tag, Tags.CACHED)
                         || Tags.getEpoch(tag) <= state.tier().evictableEpoch())
-                || tree.getFamily() != Family.ROWS
-                || tree.getPolicy() != CachePolicy.BY_KEY
+                || !tree.hasRowsReadByKey()
                 || !memory.compressor().acceptsValues()) {
-            return false;
+            return;
         }
         byte[] record = RecordFormat.copyRecord(leaf.getRecordAddress(index));
         ByteSlice key = RecordFormat.getStoredKey(record, 0, new ByteSlice());
@@ -374,10 +402,8 @@ final class Evictor {
                 RecordFormat.isIntact(record, 0) ? memory.compressor().compressValue(value) : Tags.INCOMPRESSIBLE;
         long newTag = Tags.withDictionaryId(tag, dictionaryId);
         leaf.setTag(index, newTag);
-        if (!Tags.isCompressed(newTag)) {
-            return false;
+        if (Tags.isCompressed(newTag)) {
+            leaf.writeRecord(index, key, value, RecordFormat.createHeader(key, value), 0);
         }
-        leaf.writeRecord(index, key, value, RecordFormat.createHeader(key, value), 0);
-        return true;
     }
 }

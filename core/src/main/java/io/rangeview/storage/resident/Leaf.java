@@ -40,6 +40,11 @@ final class Leaf extends LeafLatch {
     private int firstRecordOffset;
     private int usedBytes;
     private int prefixLength;
+
+    /** The <em>hole</em> is one span of unused bytes among the records, which a record can take without a compaction. */
+    private char holeOffset;
+
+    private char holeBytes;
     private byte[] lowKey = RecordFormat.NO_BYTES;
     private byte @Nullable [] highKey;
     private boolean hasLeadingGap;
@@ -57,7 +62,6 @@ final class Leaf extends LeafLatch {
     Leaf previousLeaf;
 
     short lastInsertIndex;
-    int replacedRowCount;
 
     /** Allocates the page of an empty leaf. */
     Leaf(LeafTree tree, byte[] lowKey, byte @Nullable [] highKey) {
@@ -72,6 +76,7 @@ final class Leaf extends LeafLatch {
         recordCount = 0;
         firstRecordOffset = tree.getPool().getPageBytes();
         usedBytes = 0;
+        holeBytes = 0;
         // An unchanged reference is not stored, which would cost the garbage collector a card scan.
         if (lowKey != newLowKey || highKey != newHighKey) {
             lowKey = newLowKey;
@@ -417,6 +422,7 @@ final class Leaf extends LeafLatch {
         foldUseMask();
         releaseOverflowRecord(index);
         usedBytes -= SLOT_BYTES + getCapacity(index);
+        releaseBytes(getRecordOffset(index), getCapacity(index));
         recordCount--;
         if (index < recordCount) {
             long slot = getSlot(index);
@@ -431,15 +437,14 @@ final class Leaf extends LeafLatch {
         }
     }
 
-    /** Replaces the record of a slot by a stored key and value. If it exceeds its capacity, the page must have its size and {@code spareBytes} free. */
+    /** Replaces the record of a slot by a stored key and value. {@link #hasRoomFor} must be true, with at least {@code spareBytes}. */
     void writeRecord(int index, ByteSlice key, ByteSlice value, long header, int spareBytes) {
         int size = RecordFormat.getSize(header);
         int capacity = getCapacity(index);
         if (size > capacity) {
-            firstRecordOffset -= size + spareBytes;
-            NativeMemory.setChar(getSlot(index) + RECORD_OFFSET, firstRecordOffset);
-            setCapacity(index, size + spareBytes);
+            moveRecord(index, size, spareBytes);
         } else if (capacity - size > (spareBytes == 0 ? 0 : MAX_SPARE_BYTES)) {
+            releaseBytes(getRecordOffset(index) + size, capacity - size);
             setCapacity(index, size);
         }
         long recordAddress = getRecordAddress(index);
@@ -475,13 +480,33 @@ final class Leaf extends LeafLatch {
         }
     }
 
+    /** Halves the use counts, which ends the probation of the rows that have had a second use. */
+    void halveUseCounts() {
+        for (int index = 0; index < recordCount; index++) {
+            long tag = getTag(index);
+            long keptTag = Tags.isProbationary(tag) ? tag : tag & ~Tags.PROBATIONARY;
+            setTag(index, Tags.withUseCount(keptTag, Tags.getUseCount(tag) / 2));
+        }
+    }
+
+    boolean hasUsedRecord() {
+        for (int index = 0; index < recordCount; index++) {
+            if (Tags.getUseCount(getTag(index)) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     int getRecordCount() {
         return recordCount;
     }
 
-    /** Returns the bytes between the slots and the records. */
-    int getFreeBytes() {
-        return firstRecordOffset - recordCount * SLOT_BYTES;
+    /** Returns whether a record of {@code recordBytes} fits without a compaction. {@code position} is the result of {@link #findKey}. */
+    boolean hasRoomFor(int position, int recordBytes, int spareBytes) {
+        int freeBytes = firstRecordOffset - (position < 0 ? recordCount + 1 : recordCount) * SLOT_BYTES;
+        return (position >= 0 && recordBytes <= getCapacity(position))
+                || freeBytes >= (recordBytes <= holeBytes ? 0 : recordBytes + spareBytes);
     }
 
     /** Returns the size of the slots and their records, without the space that only a compaction frees. */
@@ -537,6 +562,36 @@ final class Leaf extends LeafLatch {
     private void allocatePage() {
         pageIndex = tree.getPool().allocatePage();
         address = tree.getPool().getAllocator().getAddress(pageIndex);
+    }
+
+    /** Gives a slot new bytes for a record of {@code size}, without copying its record. */
+    private void moveRecord(int index, int size, int spareBytes) {
+        int capacity = size + spareBytes;
+        int offset;
+        if (size <= holeBytes) {
+            capacity = holeBytes - size <= MAX_SPARE_BYTES ? holeBytes : Math.min(capacity, holeBytes);
+            holeBytes = (char) (holeBytes - capacity);
+            offset = holeOffset + holeBytes;
+        } else {
+            firstRecordOffset -= capacity;
+            offset = firstRecordOffset;
+        }
+        releaseBytes(getRecordOffset(index), getCapacity(index));
+        NativeMemory.setChar(getSlot(index) + RECORD_OFFSET, offset);
+        setCapacity(index, capacity);
+    }
+
+    /** Adds the bytes to the hole or the free bytes if they are adjacent, and otherwise keeps the larger hole. */
+    private void releaseBytes(int offset, int byteCount) {
+        if (offset == firstRecordOffset) {
+            firstRecordOffset += byteCount;
+        } else if (holeBytes > 0 && (offset + byteCount == holeOffset || offset == holeOffset + holeBytes)) {
+            holeOffset = (char) Math.min(offset, holeOffset);
+            holeBytes = (char) (holeBytes + byteCount);
+        } else if (byteCount > holeBytes) {
+            holeOffset = (char) offset;
+            holeBytes = (char) byteCount;
+        }
     }
 
     private void setCapacity(int index, int capacity) {

@@ -134,6 +134,10 @@ final class LeafTree {
         return policy;
     }
 
+    boolean hasRowsReadByKey() {
+        return family == Family.ROWS && policy == CachePolicy.BY_KEY;
+    }
+
     LeafDirectory getDirectory() {
         return directory;
     }

@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadInstaller {
     private static final ByteSlice NO_VALUE = new ByteSlice();
+    private static final int CAPACITY_BYTES_PER_RECENT_LOAD = 512;
 
     private final ResidentMemory memory;
     private final Evictor evictor;
+
+    /** The rows that a saturated cache has loaded lately. */
+    private final RecentKeys recentLoads;
 
     /** The tier snapshot that a load has read. */
     record LoadSource(long epoch, long version) {
@@ -35,6 +39,9 @@ final class LoadInstaller {
     LoadInstaller(ResidentMemory memory, Evictor evictor) {
         this.memory = memory;
         this.evictor = evictor;
+        boolean isReadByKey = memory.getTree(Family.ROWS).getPolicy() == CachePolicy.BY_KEY;
+        this.recentLoads =
+                new RecentKeys(isReadByKey ? memory.pool().getCapacityBytes() : 0, CAPACITY_BYTES_PER_RECENT_LOAD);
     }
 
     /** Caches a record, or its absence if {@code value} is null. */
@@ -42,13 +49,13 @@ final class LoadInstaller {
         LeafTree tree = memory.getTree(family);
         if (tree.getPolicy() != CachePolicy.NONE) {
             ByteSlice valueSlice = value == null ? NO_VALUE : new ByteSlice(value);
+            var probe = GroupSearch.Probe.followHint(tree, key);
+            boolean isProbationary = tree.hasRowsReadByKey()
+                    && evictor.getRowPolicy().isSaturated()
+                    && !recentLoads.recordHash(probe.hash);
+            int flags = (value == null ? Tags.DELETION : 0) | (isProbationary ? Tags.PROBATIONARY : 0);
             memory.changeLeaves(() -> {
-                insertRecord(
-                        source,
-                        GroupSearch.Probe.followHint(tree, key),
-                        valueSlice,
-                        value == null ? Tags.DELETION : 0,
-                        0);
+                insertRecord(source, probe, valueSlice, flags, 0);
                 evictor.evictAfterGrowth(key.getLength() + valueSlice.getLength());
             });
         }

@@ -69,12 +69,19 @@ final class RecordWriter {
         LeafTree tree = probe.tree;
         ByteSlice key = probe.key;
         boolean isExternal = tree.isExternal(key.getLength(), value.getLength());
+        long byteCount = RECORD_OVERHEAD_BYTES + key.getLength() + value.getLength();
         ByteSlice storedKey = tree.getStoredKey(key);
         ByteSlice storedValue = isExternal ? tree.storeOverflowRecord(key, value) : value;
-        long header = RecordFormat.createHeader(storedKey, storedValue);
-        int recordBytes = RecordFormat.getSize(header);
         Leaf leaf = probe.latchLeaf();
         int index = probe.getPosition();
+        int dictionaryId = !isExternal
+                        && !isDeletion
+                        && index >= 0
+                        && evictor.getRowPolicy().keepsCompressed(leaf.getTag(index))
+                ? memory.compressor().compressValue(storedValue)
+                : Tags.NO_DICTIONARY;
+        long header = RecordFormat.createHeader(storedKey, storedValue);
+        int recordBytes = RecordFormat.getSize(header);
         int usesPerWrite = tree.getPolicy() == CachePolicy.BY_KEY ? 1 : 0;
         if (index >= 0 && usesPerWrite > 0) {
             leaf.clearRecordedUse(index);
@@ -84,7 +91,6 @@ final class RecordWriter {
             index = probe.getPosition();
         }
         StoreState state = memory.getState();
-        long byteCount = RECORD_OVERHEAD_BYTES + key.getLength() + value.getLength();
         long versionEpoch = epoch;
         int flags;
         int useCount = usesPerWrite;
@@ -111,6 +117,8 @@ final class RecordWriter {
                     : isInPeriod && Tags.hasFlag(tag, Tags.NEW_KEY);
             boolean isKept = tryKeepVersion(tree, leaf, index, key, versionEpoch, state);
             flags = ((int) tag & Tags.GAP) | (isKept || state.mayUseOldVersions(tag) ? Tags.OLD_VERSIONS : 0);
+            // The read and the write that follow a load are the row's first use.
+            flags |= isCached && Tags.getUseCount(tag) == 0 ? (int) tag & Tags.PROBATIONARY : 0;
             useCount = Math.min(Tags.MAX_USE_COUNT, Tags.getUseCount(tag) + usesPerWrite);
             spareBytes = LeafTree.SPARE_BYTES;
             // The pages of a released overflow record may stay in use for its neighbours.
@@ -123,7 +131,8 @@ final class RecordWriter {
         // During a bypass, the tier may have a key that a gap flag or a cached absence denies.
         isNewKey &= state.tier().bypasses().isEmpty();
         flags |= isDeletion ? Tags.DELETION | (isNewKey ? Tags.CACHED : 0) : (isNewKey ? Tags.NEW_KEY : 0);
-        leaf.setTag(index, Tags.createTag(versionEpoch, flags | (isExternal ? Tags.EXTERNAL : 0), useCount));
+        long newTag = Tags.createTag(versionEpoch, flags | (isExternal ? Tags.EXTERNAL : 0), useCount);
+        leaf.setTag(index, Tags.withDictionaryId(newTag, dictionaryId));
         leaf.raiseMaxEpoch(versionEpoch);
         leaf.writeRecord(index, storedKey, storedValue, header, spareBytes);
         probe.updateHint(leaf, index);

@@ -308,6 +308,10 @@ public final class ResidentStore implements Stores, AutoCloseable {
         }
         memory.changeLeaves(() -> {
             memory.trees().forEach(tree -> tree.getVersions().handleTick());
+            if (options.isReadByKey()) {
+                CacheUsage usage = loader.getUsage();
+                evictor.getRowPolicy().handleTick(usage.hitCount() + usage.missCount());
+            }
             evictor.evictInBackground();
         });
         if (++tickCount % TICKS_PER_CLEANUP == 0) {

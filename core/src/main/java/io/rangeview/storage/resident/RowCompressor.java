@@ -34,7 +34,7 @@ final class RowCompressor implements AutoCloseable {
     private static final int OUTPUT_OVERHEAD_BYTES = 256;
 
     /** Each interval between trainings is longer than the last by this fraction, so the ids last for the life of a process. */
-    private static final int INTERVAL_GROWTH_DIVISOR = 16;
+    private static final int INTERVAL_GROWTH_DIVISOR = 8;
 
     /** The garbage collector frees the contents of dictionaries. */
     private record Encoding(int dictionaryId, ZstdDictCompress dictionary) {}

@@ -1,6 +1,6 @@
 package io.rangeview.storage.resident;
 
-/** The <em>tag</em> in a record's slot: epoch (46 bits), dictionary id (8), use count (2) and flags (8). */
+/** The <em>tag</em> in a record's slot: epoch (45 bits), dictionary id (7), use count (3) and flags (9). */
 final class Tags {
     /** The record states that its key has no value. */
     static final int DELETION = 1;
@@ -26,15 +26,18 @@ final class Tags {
     /** The {@link VersionLog} may have versions of the key. */
     static final int OLD_VERSIONS = 128;
 
-    static final int MAX_USE_COUNT = 3;
+    /** A full cache has loaded the row for a key that had not missed recently. Unless it is used twice, it is evicted first. */
+    static final int PROBATIONARY = 256;
+
+    static final int MAX_USE_COUNT = 7;
     static final int NO_DICTIONARY = 0;
 
     /** The dictionary id of an uncompressed value that compression did not shrink. */
-    static final int INCOMPRESSIBLE = 255;
+    static final int INCOMPRESSIBLE = 127;
 
-    private static final int USE_SHIFT = 8;
-    private static final int DICTIONARY_SHIFT = 10;
-    private static final int EPOCH_SHIFT = 18;
+    private static final int USE_SHIFT = 9;
+    private static final int DICTIONARY_SHIFT = 12;
+    private static final int EPOCH_SHIFT = 19;
 
     private Tags() {}
 
@@ -59,8 +62,13 @@ final class Tags {
         return (tag & ~((long) MAX_USE_COUNT << USE_SHIFT)) | (long) Math.min(useCount, MAX_USE_COUNT) << USE_SHIFT;
     }
 
+    /** Returns whether the row is {@link #PROBATIONARY}, and has had no second use. */
+    static boolean isProbationary(long tag) {
+        return hasFlag(tag, PROBATIONARY) && getUseCount(tag) <= 1;
+    }
+
     static int getDictionaryId(long tag) {
-        return (int) (tag >>> DICTIONARY_SHIFT) & 0xFF;
+        return (int) (tag >>> DICTIONARY_SHIFT) & INCOMPRESSIBLE;
     }
 
     /** {@code tag} must have {@link #NO_DICTIONARY}. */

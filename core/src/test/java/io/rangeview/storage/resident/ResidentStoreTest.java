@@ -19,7 +19,6 @@ import io.rangeview.storage.StoreContract;
 import io.rangeview.storage.StoreModel;
 import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.WriteSet;
-import io.rangeview.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -222,7 +221,6 @@ class ResidentStoreTest extends StoreContract {
     }
 
     @Test
-    @ExpectedFailure(message = "[resident rows]")
     void keepsInsertedRowsThatFitOnlyIfNearlyAllAreCompressed() {
         int rowCount = CAPACITY_BYTES * 4 / 3 / 400;
         IntStream.range(0, rowCount).forEach(id -> replaceRow(id, createRow(id)));
