@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Fills staged tables from a backup {@linkplain io.rangeview.table.load past the logs}. For each range, every reachable replica loads the rows,
  * and a seal follows once a majority has them. Repeating it does no harm, and skips what the replicas have finished.
  *
- * <p>A range is finished only when a majority of its replicas has applied the seal, because a majority without the rows would skip that entry.
+ * <p>A range is finished only when a majority of its replicas has applied the seal, because a majority without the rows would skip that entry. A range without rows needs no seal.
  */
 public final class BulkLoad {
     /** Each replica reads all of the source range that contains its own. */
@@ -30,7 +30,7 @@ public final class BulkLoad {
 
     private static final int MIN_LOADS_PER_NODE = 4;
     private static final int LOADS_PER_SHARD = 2;
-    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Driver driver;
     private final String location;
@@ -83,13 +83,11 @@ public final class BulkLoad {
                 loadsPerNode * driver.getMetadata().members().size(),
                 driver.getMetadata().getReplicas(0).size());
         CompletableFuture<Boolean> end = new CompletableFuture<>();
-        var _ = driver.steps()
-                .awaitResult(driver.getDatabase().awaitSchemaInAllRanges())
-                .thenCompose(_ -> Steps.collectResults(IntStream.range(0, Math.min(parallelism, rangeCount))
+        var _ = Steps.collectResults(IntStream.range(0, Math.min(parallelism, rangeCount))
                         .mapToObj(_ -> driver.steps()
                                 .repeatStep(this::loadNextRange)
                                 .whenComplete((_, failure) -> failIfNotNull(end, failure)))
-                        .toList()))
+                        .toList())
                 .whenComplete((_, failure) -> {
                     failIfNotNull(end, failure);
                     end.complete(mayHaveOmittedRows);
@@ -152,7 +150,8 @@ public final class BulkLoad {
                 .toList();
         long sealedCount =
                 states.stream().filter(TaskResult.LoadState::isSealed).count();
-        if (sealedCount >= majorityCount) {
+        if (sealedCount >= majorityCount
+                || (!seals.isEmpty() && seals.getFirst().rowCount() == 0)) {
             mayHaveOmittedRows |=
                     omitsEditedRows && (seals.isEmpty() || seals.getFirst().hasOmittedRows());
             driver.progress()
@@ -184,10 +183,14 @@ public final class BulkLoad {
 
     /** The next round finds out whether it was applied. */
     private CompletableFuture<Boolean> writeSeal(int range, TableSeal seal) {
+        long startNanos = driver.environment().runtime().getNowNanos();
         var write = new EncodedWrite(WriteKind.SEAL, schemaVersion, seal.toBytes());
         return driver.steps()
                 .awaitResult(driver.environment().database().writeRestoredRows(range, write))
-                .thenApply(_ -> true)
+                .thenApply(_ -> {
+                    driver.environment().budget().recordReplicatedWrite(startNanos);
+                    return true;
+                })
                 .exceptionallyCompose(_ -> driver.steps().awaitDelay(RETRY_DELAY_NANOS));
     }
 }

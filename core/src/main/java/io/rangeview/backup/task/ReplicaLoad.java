@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one range of this cluster from a backup, and stores them in the node's replica past the log. */
 final class ReplicaLoad {
+    /** For the messages and the flush of a task, so that many small ranges are paced too. */
+    private static final int TASK_COST_BYTES = 256 << 10;
+
     private final TaskEnvironment environment;
     private final LocalReplicas replicas;
     private final Steps steps;
@@ -56,12 +59,14 @@ final class ReplicaLoad {
     CompletableFuture<TaskResult> loadReplica() {
         List<Integer> tableIds =
                 task.stagedTableIds().values().stream().sorted().toList();
-        return replicas.<OpenLoad>callFreshReplica(
+        return environment
+                .paceChunk(TASK_COST_BYTES, 0)
+                .thenCompose(_ -> replicas.<OpenLoad>callFreshReplica(
                         task.range(),
                         (replica, done) -> done.accept(
                                 tableIds.stream().allMatch(replica.getSchema()::isStaged)
                                         ? new OpenLoad(replica.getLoads().openLoad(tableIds), replica.getSchema())
-                                        : null))
+                                        : null)))
                 .thenCompose(open -> this.<ReplicaLoads.Status>callReplica(open.load()::startLoad)
                         .thenCompose(status -> status.needsRows()
                                 ? loadSources(open)

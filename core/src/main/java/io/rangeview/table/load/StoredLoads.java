@@ -43,11 +43,9 @@ public record StoredLoads(List<Load> loads) implements ProtobufMessage {
 
     /** @throws MissingLoadException unless the store has the rows of {@code seal} */
     public static void checkSeal(StoreReader store, RangeKeyspace keyspace, TableSeal seal) {
-        if (seal.rowCount() > 0) {
-            TableSeal ownSeal = loadRecord(store, keyspace).findSeal(seal.listTableIds());
-            if (ownSeal == null || !ownSeal.tables().equals(seal.tables())) {
-                throw new MissingLoadException(seal.listTableIds());
-            }
+        TableSeal ownSeal = loadRecord(store, keyspace).findSeal(seal.listTableIds());
+        if (ownSeal == null || !ownSeal.tables().equals(seal.tables())) {
+            throw new MissingLoadException(seal.listTableIds());
         }
     }
 

@@ -330,7 +330,7 @@ public final class RangeState {
                 .toList();
     }
 
-    /** Returns the index of the last seal with rows, or 0. The change log does not name those rows. */
+    /** Returns the index of the last seal, or 0. The change log does not name its rows. */
     public long getLastSealIndex() {
         return lastSealIndex;
     }
@@ -347,7 +347,7 @@ public final class RangeState {
         sealedTableIds = Stream.concat(sealedTableIds.stream(), seal.listTableIds().stream())
                 .sorted()
                 .toList();
-        lastSealIndex = seal.rowCount() == 0 ? lastSealIndex : getEntryIndex();
+        lastSealIndex = getEntryIndex();
     }
 
     /** Returns the latest schema. Any thread may call this; a schema shows here before its effects reach the store. */
