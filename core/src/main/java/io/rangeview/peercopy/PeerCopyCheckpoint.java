@@ -52,6 +52,7 @@ record PeerCopyCheckpoint(List<CopiedSegment> segments, List<KeyRange> missingKe
 
     /** Deletes the rows in {@code keys} and their checkpoint. */
     static void deleteRows(Store store, KeyRange keys) {
+        store.flushDeferredRows();
         if (RowStorage.hasRecords(store, keys)) {
             WriteSet writes = new WriteSet();
             RowStorage.deleteRows(keys, writes);

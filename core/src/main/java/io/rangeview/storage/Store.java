@@ -51,6 +51,9 @@ public interface Store extends StoreReader {
     /** Returns when all earlier writes are durable. Cheap when they already are. */
     void flush();
 
+    /** Returns when all earlier {@linkplain WriteSet#markDeferrable deferrable} rows are visible. It flushes only if any is not. */
+    default void flushDeferredRows() {}
+
     /** Returns the number of the next flush to start, which makes all earlier writes durable. Never blocks. */
     long getNextFlushNumber();
 

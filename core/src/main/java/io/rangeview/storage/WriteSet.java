@@ -60,6 +60,7 @@ public final class WriteSet {
     private static final int ADOPTED_INDEX = 5;
     private static final int VALUE_OFFSET = 6;
     private static final int FIELD_COUNT = 7;
+    private static final int DEFERRABLE_FLAG = 0x80;
     private static final int NOT_ADOPTED = -1;
 
     /** The adopted index of an operation whose key and value are in an array of the caller. */
@@ -158,6 +159,21 @@ public final class WriteSet {
         arrays.add(value);
     }
 
+    /**
+     * Lets a store hide a put of {@link Family#ROWS} until the flush that makes it durable. That flush then sorts all such rows together, which
+     * costs a fraction of inserting each. The flush period must have no earlier put or delete of the key.
+     */
+    public void markDeferrable(int operationIndex) {
+        if (getKind(operationIndex) != Kind.PUT || getFamily(operationIndex) != Family.ROWS) {
+            throw new IllegalArgumentException("operation " + operationIndex + " is no put of a row");
+        }
+        table[getRow(operationIndex) + TYPE] |= DEFERRABLE_FLAG;
+    }
+
+    public boolean isDeferrable(int operationIndex) {
+        return (table[getRow(operationIndex) + TYPE] & DEFERRABLE_FLAG) != 0;
+    }
+
     /** Removes all operations, and keeps one chunk for the next ones. */
     public void clearOperations() {
         if (OVERWRITES_RELEASED_BYTES) {
@@ -237,7 +253,7 @@ public final class WriteSet {
     }
 
     public Family getFamily(int operationIndex) {
-        return FAMILIES[table[getRow(operationIndex) + TYPE] & 0xFF];
+        return FAMILIES[table[getRow(operationIndex) + TYPE] & (DEFERRABLE_FLAG - 1)];
     }
 
     /** Makes {@code key} refer to the key of an operation, and returns it. */

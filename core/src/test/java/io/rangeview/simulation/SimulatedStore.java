@@ -18,13 +18,19 @@ import io.rangeview.storage.StoreSnapshot;
 import io.rangeview.storage.Stores;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.storage.WriteSetBulkWriter;
+import io.rangeview.storage.resident.ResidentStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +44,10 @@ public final class SimulatedStore implements Stores {
     /** As of the start of the mirror, while there is one. The same holds for {@code completedFlushNumber}. */
     private TreeRecords durableTrees = trees;
 
+    /** What readers see while deferrable rows wait for their flush. The mirror has those rows at once, so it checks no read meanwhile. */
+    private TreeRecords visibleTrees = trees;
+
+    private final NavigableMap<Long, List<byte[]>> deferredKeysByFlushNumber = new TreeMap<>();
     private long completedFlushNumber;
     private TreeRecords measuredTrees = trees;
     private @Nullable ResidentMirror mirror;
@@ -58,6 +68,7 @@ public final class SimulatedStore implements Stores {
     private long flushCount;
     private long requestedKeyCount;
     private Executor loadCallbackExecutor = Runnable::run;
+    private long pointReadCount;
     private long readBytes;
     private long writtenBytes;
     private int openHandleCount;
@@ -69,10 +80,74 @@ public final class SimulatedStore implements Stores {
 
     @Override
     public void write(WriteSet writes) {
+        deferRows(writes);
         if (mirror != null || isMirrorEnabled) {
-            startMirror().write(writes);
+            var plainWrites = new WriteSet();
+            plainWrites.addAll(writes);
+            startMirror().write(plainWrites);
         }
         writeTrees(writes);
+    }
+
+    /** Updates {@link #visibleTrees}. */
+    private void deferRows(WriteSet writes) {
+        boolean hasDeferrableRows =
+                IntStream.range(0, writes.getOperationCount()).anyMatch(writes::isDeferrable);
+        if (!hasDeferrableRows && !hidesRows()) {
+            return;
+        }
+        TreeRecords records = getVisibleTrees();
+        var visibleWrites = new WriteSet();
+        for (int index = 0; index < writes.getOperationCount(); index++) {
+            boolean isDeferrable = writes.isDeferrable(index);
+            switch (writes.copyOperation(index)) {
+                case WriteSet.Put put
+                when isDeferrable ->
+                    deferredKeysByFlushNumber
+                            .computeIfAbsent(getStartedFlushNumber() + 1, _ -> new ArrayList<>())
+                            .add(put.key());
+                case WriteSet.Put put -> visibleWrites.put(put.family(), put.key(), put.value());
+                case WriteSet.Delete delete -> visibleWrites.delete(delete.family(), delete.key());
+                case WriteSet.DeleteRange keys -> visibleWrites.deleteRange(keys.family(), keys.start(), keys.end());
+            }
+        }
+        visibleTrees = records.applyWrites(visibleWrites);
+    }
+
+    /** Shows the deferred rows of the completed flushes, and returns whether any remain hidden. */
+    private boolean hidesRows() {
+        while (!deferredKeysByFlushNumber.isEmpty() && isFlushDurable(deferredKeysByFlushNumber.firstKey())) {
+            var writes = new WriteSet();
+            for (byte[] key : deferredKeysByFlushNumber.pollFirstEntry().getValue()) {
+                byte[] value = trees.findValue(Family.ROWS, key);
+                if (value != null) {
+                    writes.put(Family.ROWS, key, value);
+                }
+            }
+            visibleTrees = visibleTrees.applyWrites(writes);
+        }
+        return !deferredKeysByFlushNumber.isEmpty();
+    }
+
+    private TreeRecords getVisibleTrees() {
+        return hidesRows() ? visibleTrees : trees;
+    }
+
+    /** Returns null if there is no mirror, or if it shows rows that are hidden. */
+    private @Nullable ResidentMirror findCheckingMirror() {
+        return hidesRows() ? null : mirror;
+    }
+
+    private Snapshot createSnapshot(Function<ResidentStore, StoreSnapshot> mirrorOpener) {
+        return new Snapshot(
+                getVisibleTrees(), findCheckingMirror() == null ? null : mirrorOpener.apply(mirror.getStore()));
+    }
+
+    @Override
+    public void flushDeferredRows() {
+        if (hidesRows()) {
+            flush();
+        }
     }
 
     private void writeTrees(WriteSet writes) {
@@ -115,6 +190,7 @@ public final class SimulatedStore implements Stores {
                 if (mirror != null) {
                     rows.sortPuts();
                     mirror.writeInBulk(rows, precedingFlushNumber - completedFlushNumber);
+                    deferRows(writes);
                     mirror.write(selectOtherWrites(writes));
                     writeTrees(writes);
                     return;
@@ -158,8 +234,9 @@ public final class SimulatedStore implements Stores {
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        byte[] value = findValue(trees, family, key);
-        if (mirror != null) {
+        pointReadCount++;
+        byte[] value = findValue(getVisibleTrees(), family, key);
+        if (findCheckingMirror() != null) {
             mirror.checkValue(family, key, value);
         }
         return value;
@@ -168,24 +245,26 @@ public final class SimulatedStore implements Stores {
     @Override
     public StoreIterator openIterator(Family family, byte[] start, byte[] end, boolean isReversed, boolean isBulkScan) {
         return new CheckedIterator(
-                trees.openIterator(family, new Scan(start, end, isReversed, isBulkScan)),
-                mirror == null ? null : mirror.getStore().openIterator(family, start, end, isReversed, isBulkScan));
+                getVisibleTrees().openIterator(family, new Scan(start, end, isReversed, isBulkScan)),
+                findCheckingMirror() == null
+                        ? null
+                        : mirror.getStore().openIterator(family, start, end, isReversed, isBulkScan));
     }
 
     @Override
     public StoreSnapshot openSnapshot() {
-        return new Snapshot(trees, mirror == null ? null : mirror.getStore().openSnapshot());
+        return createSnapshot(ResidentStore::openSnapshot);
     }
 
     @Override
     public StoreSnapshot openNonFillingSnapshot() {
-        return new Snapshot(trees, mirror == null ? null : mirror.getStore().openNonFillingSnapshot());
+        return createSnapshot(ResidentStore::openNonFillingSnapshot);
     }
 
     @Override
     public StoreSnapshot openCachingSnapshot() {
         cachingSnapshotCount++;
-        return new Snapshot(trees, mirror == null ? null : mirror.getStore().openCachingSnapshot());
+        return createSnapshot(ResidentStore::openCachingSnapshot);
     }
 
     @Override
@@ -211,10 +290,13 @@ public final class SimulatedStore implements Stores {
 
     @Override
     public boolean isFlushComplete(long flushNumber) {
-        return flushNumber < hungFlushNumber
-                && (mirror == null
-                        ? flushNumber <= completedFlushNumber
-                        : mirror.getStore().isFlushComplete(flushNumber - completedFlushNumber));
+        return flushNumber < hungFlushNumber && isFlushDurable(flushNumber);
+    }
+
+    private boolean isFlushDurable(long flushNumber) {
+        return mirror == null
+                ? flushNumber <= completedFlushNumber
+                : mirror.getStore().isFlushComplete(flushNumber - completedFlushNumber);
     }
 
     @Override
@@ -268,6 +350,7 @@ public final class SimulatedStore implements Stores {
             }
         }
         trees = durableTrees;
+        deferredKeysByFlushNumber.clear();
         openHandleCount = 0;
     }
 
@@ -319,6 +402,11 @@ public final class SimulatedStore implements Stores {
     /** Returns the number of calls of {@link #flush}. */
     public long getFlushCount() {
         return flushCount;
+    }
+
+    /** Returns the number of calls of {@link #get}. */
+    public long getPointReadCount() {
+        return pointReadCount;
     }
 
     /** Returns the length of the keys and values that point reads and iterators have found. */
@@ -444,7 +532,9 @@ public final class SimulatedStore implements Stores {
         @Override
         public @Nullable ResidentSnapshot tryOpenSnapshot() {
             cachingSnapshotCount++;
-            return new Snapshot(trees, Objects.requireNonNull(getAccess().tryOpenSnapshot()));
+            return new Snapshot(
+                    getVisibleTrees(),
+                    hidesRows() ? null : Objects.requireNonNull(getAccess().tryOpenSnapshot()));
         }
 
         @Override
@@ -545,7 +635,7 @@ public final class SimulatedStore implements Stores {
             checkOpen();
             return new CheckedIterator(
                     records.openIterator(Family.ROWS, scan),
-                    ((ResidentSnapshot) Objects.requireNonNull(mirrorSnapshot)).openResidentIterator(scan));
+                    mirrorSnapshot == null ? null : ((ResidentSnapshot) mirrorSnapshot).openResidentIterator(scan));
         }
 
         @Override

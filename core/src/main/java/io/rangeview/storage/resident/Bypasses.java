@@ -32,12 +32,17 @@ final class Bypasses {
         try {
             commit.run();
         } finally {
-            if (memory.health().isUsable()) {
-                ThreadPriority.runInForeground(() -> {
-                    addCommittedBypass(bypass);
-                    endBypasses();
-                });
-            }
+            finishCommit(bypass);
+        }
+    }
+
+    /** Call it once the tier has the records of {@code bypass}, which {@link Epochs} has. */
+    void finishCommit(Bypass bypass) {
+        if (memory.health().isUsable()) {
+            ThreadPriority.runInForeground(() -> {
+                addCommittedBypass(bypass);
+                endBypasses();
+            });
         }
     }
 

@@ -12,6 +12,8 @@ import io.rangeview.storage.StorageException;
 import io.rangeview.storage.resident.StoreState.FlushPeriod;
 import io.rangeview.storage.resident.StoreState.Pin;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +41,9 @@ final class Checkpointer {
     private final ResidentMemory memory;
     private final DiskTier tier;
     private final Evictor evictor;
+    private final Bypasses bypasses;
     private final ResidentOptions options;
+    private final Map<Long, DeferredRows> deferredRowsByFlushNumber = new ConcurrentHashMap<>();
 
     // The monitor guards the changes of all mutable fields, apart from the last two.
     private volatile @Nullable Checkpoint runningCheckpoint;
@@ -53,7 +57,8 @@ final class Checkpointer {
     private long agedFlushNumber;
     private long firstWriteNanos;
 
-    Checkpointer(ResidentMemory memory, DiskTier tier, Evictor evictor, ResidentOptions options) {
+    Checkpointer(ResidentMemory memory, DiskTier tier, Evictor evictor, Bypasses bypasses, ResidentOptions options) {
+        this.bypasses = bypasses;
         this.memory = memory;
         this.tier = tier;
         this.evictor = evictor;
@@ -101,6 +106,15 @@ final class Checkpointer {
             tryStartCheckpoint(flushNumber);
             waitForRunningCheckpoint();
         }
+    }
+
+    /** The caller is a writer of {@code period}, and holds its slot. */
+    DeferredRows getDeferredRows(FlushPeriod period) {
+        return deferredRowsByFlushNumber.computeIfAbsent(period.flushNumber(), _ -> new DeferredRows(memory));
+    }
+
+    void flushDeferredRows() {
+        flushThrough(deferredRowsByFlushNumber.keySet().stream().reduce(0L, Math::max));
     }
 
     long getDurableFlushNumber() {
@@ -206,10 +220,22 @@ final class Checkpointer {
         try {
             memory.epochs().waitForWrites(pin.epoch());
             waitForSpace(pin.period().dirtyBytes().get());
-            var records = new DirtyRecords(memory, pin, memory.getState(), () -> releaseRecords(pin));
-            tier.writeCheckpoint(records);
+            DeferredRows deferredRows =
+                    deferredRowsByFlushNumber.get(pin.period().flushNumber());
+            var records = new DirtyRecords(memory, pin, memory.getState(), () -> {
+                if (deferredRows != null) {
+                    deferredRows.releasePages();
+                }
+                releaseRecords(pin);
+            });
+            tier.writeCheckpoint(
+                    deferredRows == null ? records : new MergedCheckpoint(records, deferredRows.sortRows(), memory));
             // A bulk write that has waited for this flush must find its records evictable.
             records.markReadable();
+            if (deferredRows != null) {
+                deferredRows.listBypasses().forEach(bypasses::finishCommit);
+                deferredRowsByFlushNumber.remove(pin.period().flushNumber());
+            }
             durableFlushNumber = pin.period().flushNumber();
         } catch (RuntimeException exception) {
             checkpointFailure = exception;

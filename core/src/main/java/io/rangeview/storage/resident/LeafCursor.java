@@ -135,7 +135,7 @@ final class LeafCursor extends BatchCursor {
                     long freeCount = hasIndirectRecord ? tree.getOverflow().getFreeCount() : 0;
                     if (leaf.validateRead(stamp)) {
                         nextLeaf = followingLeaf;
-                        leaf.recordUse(firstUsedSlot, usedSlotCount);
+                        leaf.recordUse(firstUsedSlot, scan.isBulkScan() ? 0 : usedSlotCount);
                         return freeCount;
                     }
                 }

@@ -23,12 +23,22 @@ final class RecordWriter {
     private final ByteSlice value = new ByteSlice(RecordFormat.NO_BYTES);
     private final WriteSet writes;
     private final long epoch;
+    private final Checkpointer checkpointer;
+    private final StoreState.FlushPeriod period;
     private long dirtyBytes;
 
-    RecordWriter(ResidentMemory memory, Evictor evictor, long checkpointBytes, WriteSet writes, long epoch) {
+    RecordWriter(
+            ResidentMemory memory,
+            Evictor evictor,
+            long checkpointBytes,
+            WriteSet writes,
+            StoreState state,
+            Checkpointer checkpointer) {
         this.search = new GroupSearch(Math.min(writes.getOperationCount(), GroupSearch.MAX_KEY_COUNT));
         this.writes = writes;
-        this.epoch = epoch;
+        this.epoch = state.epoch();
+        this.period = state.period();
+        this.checkpointer = checkpointer;
         this.memory = memory;
         this.evictor = evictor;
         this.rangeDeletionBytes = checkpointBytes / MAX_RANGE_DELETION_COUNT;
@@ -37,9 +47,21 @@ final class RecordWriter {
     /** Applies the writes, and returns the bytes that they add to their flush period. */
     long writeBatch() {
         int operationCount = writes.getOperationCount();
-        for (int firstIndex = 0; firstIndex < operationCount; firstIndex += GroupSearch.MAX_KEY_COUNT) {
-            int endIndex = Math.min(operationCount, firstIndex + GroupSearch.MAX_KEY_COUNT);
+        boolean mayDefer = true;
+        for (int firstIndex = 0, endIndex; firstIndex < operationCount; firstIndex = endIndex) {
+            if (mayDefer && writes.isDeferrable(firstIndex)) {
+                DeferredRows.Run run = checkpointer.getDeferredRows(period).addRows(writes, firstIndex, period);
+                dirtyBytes += run.byteCount();
+                endIndex = run.endIndex();
+                mayDefer = endIndex > firstIndex;
+                continue;
+            }
+            endIndex = Math.min(operationCount, firstIndex + GroupSearch.MAX_KEY_COUNT);
             for (int index = firstIndex; index < endIndex; index++) {
+                if (mayDefer && writes.isDeferrable(index)) {
+                    endIndex = index;
+                    break;
+                }
                 ByteSlice key = writes.getKey(index, new ByteSlice());
                 int recordBytes = RecordFormat.HEADER_BYTES
                         + key.getLength()

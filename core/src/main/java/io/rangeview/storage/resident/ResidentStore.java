@@ -84,13 +84,14 @@ public final class ResidentStore implements Stores, AutoCloseable {
             this.memory = ResidentMemory.create(options, allocator, snapshot.getEpoch());
         }
         this.evictor = new Evictor(memory);
-        this.checkpointer = new Checkpointer(memory, tier, evictor, options);
+        this.bypasses = new Bypasses(memory, tier, evictor);
+        this.checkpointer = new Checkpointer(memory, tier, evictor, bypasses, options);
         this.loader =
                 new TierLoader(memory, tier, evictor, options.environment().nanoClock());
         this.capacityControl = new CapacityControl(memory.pool(), options.maxCapacityBytes());
         this.warmer = new CacheWarmer(
                 memory.pool(), tier, loader, evictor, options.environment().loadExecutor());
-        this.bypasses = new Bypasses(memory, tier, evictor);
+
         this.retention = new PinnedSnapshot.Retention(
                 options.checkpointBytes(), options.environment().spillDirectory());
     }
@@ -163,6 +164,11 @@ public final class ResidentStore implements Stores, AutoCloseable {
     public void flush() {
         checkpointer.checkWritable();
         checkpointer.flushWrites();
+    }
+
+    @Override
+    public void flushDeferredRows() {
+        checkpointer.flushDeferredRows();
     }
 
     /** Starts a checkpoint of the earlier writes, unless one is running. Never blocks. */
@@ -404,7 +410,7 @@ public final class ResidentStore implements Stores, AutoCloseable {
             WriteSet writes = planner.apply(state.period().flushNumber());
             byteCount = writes.getByteCount();
             try {
-                var writer = new RecordWriter(memory, evictor, options.checkpointBytes(), writes, state.epoch());
+                var writer = new RecordWriter(memory, evictor, options.checkpointBytes(), writes, state, checkpointer);
                 state.period().dirtyBytes().addAndGet(writer.writeBatch());
             } catch (RuntimeException | Error failure) {
                 throw memory.health().recordFailure(failure);

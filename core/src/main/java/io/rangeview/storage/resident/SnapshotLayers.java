@@ -109,11 +109,11 @@ final class SnapshotLayers {
                 && !state.isKeyDeleted(Family.LARGE_CELLS, keySlice, view.includedEpoch(), view.epoch());
     }
 
-    /** Only a caching scan of rows uses {@code mode}, unless that is to stop. */
+    /** Only a caching scan of rows uses {@code mode}, unless that is to stop. A bulk scan uses rows that are cached by key, and changes no cache. */
     MergingIterator openIterator(Family family, Scan scan, MergingIterator.Mode mode) {
         boolean isCaching = view.isCaching()
                 && family == Family.ROWS
-                && !scan.isBulkScan()
+                && (!scan.isBulkScan() || memory.getTree(family).getPolicy() == CachePolicy.BY_KEY)
                 && !state.isBypassed(family, new KeyRange(scan.start(), scan.end()));
         BatchCursor cursor = isCaching
                 ? new LeafCursor(memory, memory.getTree(family), view, scan)
@@ -123,7 +123,9 @@ final class SnapshotLayers {
                 this,
                 family,
                 scan,
-                isCaching || mode == MergingIterator.Mode.STOP ? mode : MergingIterator.Mode.READ,
+                (isCaching && !scan.isBulkScan()) || mode == MergingIterator.Mode.STOP
+                        ? mode
+                        : MergingIterator.Mode.READ,
                 cursor);
     }
 

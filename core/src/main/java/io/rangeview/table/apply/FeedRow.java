@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * misses of their objects. All others stay objects, whose arrays the views and the store share.
  */
 public final class FeedRow {
-    static final int MAX_PLAIN_BYTES = 16 << 10;
+    public static final int MAX_PLAIN_BYTES = 16 << 10;
 
     private final ByteSlice key = new ByteSlice();
     private final ByteSlice record = new ByteSlice();
@@ -32,7 +32,7 @@ public final class FeedRow {
     }
 
     /** Encodes a plain row. {@code record} is null for a delete. */
-    static void writePlainRow(ByteSlice key, @Nullable ByteSlice record, long baseKeyHash, ByteWriter writer) {
+    public static void writePlainRow(ByteSlice key, @Nullable ByteSlice record, long baseKeyHash, ByteWriter writer) {
         writer.writeVarLong(key.getLength()).writeRaw(key.getArray(), key.getOffset(), key.getLength());
         if (record == null) {
             writer.writeByte(0);

@@ -563,7 +563,7 @@ public final class BaseReplica {
     }
 
     /**
-     * As {@link #readSnapshot}, but the callback gets the result only once the chain is verified up to the snapshot's index,
+     * As {@link #readCachingSnapshot}, but the callback gets the result only once the chain is verified up to the snapshot's index,
      * which {@code indexExtractor} takes from that result.
      */
     public <T> void readVerifiedSnapshot(
@@ -571,7 +571,7 @@ public final class BaseReplica {
             Function<StoreReader, T> reader,
             ToLongFunction<T> indexExtractor,
             Consumer<@Nullable T> callback) {
-        readSnapshot(
+        readCachingSnapshot(
                 workers,
                 reader,
                 result -> verifier.awaitVerified(

@@ -170,6 +170,11 @@ public final class ViewFunction {
         return viewRow == null ? List.of() : List.of(viewRow);
     }
 
+    /** Returns whether {@link #deriveKey} and {@link #deriveRecord} give all view rows of {@code row}. */
+    public boolean hasSingleVersion(BaseRow row) {
+        return indexFunction == null && !view.isAggregateView() && !mayMoveByExpiry(row);
+    }
+
     /** Returns whether {@code row} needs {@link #deriveRows}, because an expiry may change its key. */
     public boolean mayMoveByExpiry(BaseRow row) {
         return keyVersions.mayMoveByExpiry(row);

@@ -15,6 +15,7 @@ import io.rangeview.table.row.ViewFunction;
 import io.rangeview.view.source.OversizedChunkPermits.Permit;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.RejectionCause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -340,7 +341,8 @@ final class CatchUpScheduler {
                 new FeedPosition(end.state(), feed.getPosition().cursor(), end.highWaterMark(), end.chain(), null);
         do {
             List<RowMutation> mutations = takeFrameMutations(unsentMutations);
-            feed.sendPacedFrame(FrameKind.CATCH_UP, unsentMutations.isEmpty() ? end : partial, mutations);
+            feed.sendPacedFrame(
+                    FrameKind.CATCH_UP, unsentMutations.isEmpty() ? end : partial, FrameRows.wrapMutations(mutations));
         } while (!unsentMutations.isEmpty());
         control.advanceFeed(feed);
     }

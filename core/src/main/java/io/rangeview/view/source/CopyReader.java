@@ -1,5 +1,6 @@
 package io.rangeview.view.source;
 
+import io.rangeview.codec.ByteSlice;
 import io.rangeview.metrics.Counters;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
@@ -12,10 +13,14 @@ import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Hashes;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.row.RowScanner;
+import io.rangeview.table.row.RowScratch;
 import io.rangeview.table.row.ValueLoader;
 import io.rangeview.table.row.ViewFunction;
+import io.rangeview.table.row.ViewInput;
 import io.rangeview.table.row.ViewRow;
+import io.rangeview.view.stream.CopiedRows;
 import io.rangeview.view.stream.FeedPosition;
+import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.SegmentState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +29,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,19 +53,20 @@ final class CopyReader {
     private final KeyRange tableKeys;
     private final List<Destination> destinations;
     private final Counters counters;
-    private final long[] shareBytes;
+    private final List<CopiedRows> shares;
+    private final RowScratch scratch = RowScratch.createReusable();
     private final int chunkBytes;
     private final long maxTotalBytes;
     private long largestShareBytes;
-    private long byteCount;
+    private long scannedBytes;
+    private long copiedBytes;
     private long rowCount;
 
     /** By each start key of a destination, the digest of the scanned records from there to the next such key. */
-    private final NavigableMap<byte[], Long> digestsByStartKey = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], long[]> digestsByStartKey = new TreeMap<>(Arrays::compareUnsigned);
 
     /** One feed's share of the chunk: the rows of {@code viewRanges} from base keys of at least {@code startKey}. */
-    record Destination(
-            int viewId, BitSet viewRanges, FeedPosition position, byte[] startKey, List<RowMutation> mutations) {}
+    record Destination(int viewId, BitSet viewRanges, FeedPosition position, byte[] startKey) {}
 
     /**
      * The snapshot's index, and the first base key after the chunk, or null at the end of the range.
@@ -68,9 +75,11 @@ final class CopyReader {
      */
     record ChunkEnd(long index, byte @Nullable [] nextKey, List<Result> results) {}
 
-    /** A destination's new position, or null if it has not advanced, and whether its finished copy differs from the table's digest. */
-    record Result(@Nullable FeedPosition position, boolean hasWrongDigest) {
-        static final Result UNCHANGED = new Result(null, false);
+    /** A destination's new position, or null if it has not advanced, whether its finished copy differs from the table's digest, and its rows. */
+    record Result(@Nullable FeedPosition position, boolean hasWrongDigest, FrameRows rows) {
+        static Result createWithoutRows(@Nullable FeedPosition position) {
+            return new Result(position, false, FrameRows.wrapMutations(List.of()));
+        }
     }
 
     CopyReader(
@@ -83,14 +92,16 @@ final class CopyReader {
         this.tableKeys = tableKeys;
         this.destinations = destinations;
         this.counters = counters;
-        this.shareBytes = new long[destinations.size()];
+
         this.chunkBytes = chunkBytes;
         this.maxTotalBytes = (long) chunkBytes
                 * Math.clamp(destinations.size() / DESTINATIONS_PER_CHUNK_FACTOR, 1, MAX_CHUNK_FACTOR);
+        int shareBytes = (int) Math.min(chunkBytes, maxTotalBytes / destinations.size());
+        this.shares = destinations.stream().map(_ -> new CopiedRows(shareBytes)).toList();
     }
 
     /**
-     * Fills the destinations' lists, from the lowest of their start keys on.
+     * Reads the destinations' rows, from the lowest of their start keys on.
      *
      * @param schema at least as new as {@code snapshot}. The destinations of a view that it has dropped get no rows
      */
@@ -111,7 +122,7 @@ final class CopyReader {
                             .map(destination -> advanceDigest(destination.position(), snapshot, digests, index))
                             .toList()));
         }
-        destinations.forEach(destination -> digestsByStartKey.put(destination.startKey(), 0L));
+        destinations.forEach(destination -> digestsByStartKey.put(destination.startKey(), new long[1]));
         List<ViewFunction> views = destinations.stream()
                 .flatMap(destination -> Stream.ofNullable(schema.findView(destination.viewId())))
                 .distinct()
@@ -119,7 +130,7 @@ final class CopyReader {
         byte[] nextKey = null;
         try (RowScanner rows = new RowScanner(snapshot, tableKeys.withStart(getStartKey()), copiesMostRows())) {
             while (nextKey == null && rows.next()) {
-                if (byteCount >= maxTotalBytes || largestShareBytes >= chunkBytes) {
+                if (Math.max(scannedBytes, copiedBytes) >= maxTotalBytes || largestShareBytes >= chunkBytes) {
                     nextKey = rows.getKey();
                 } else {
                     copyRow(views, rows.getKey(), rows.getRecord(), rows);
@@ -130,23 +141,27 @@ final class CopyReader {
         counters.add(Counters.Counter.SCANNED_BASE_ROWS, rowCount);
         List<Result> results = new ArrayList<>(destinations.size());
         Long tableDigest = nextKey == null ? digests.computeTableDigest(index) : null;
-        for (Destination destination : destinations) {
+        for (int destinationIndex = 0; destinationIndex < destinations.size(); destinationIndex++) {
+            Destination destination = destinations.get(destinationIndex);
             if (nextKey != null && Arrays.compareUnsigned(nextKey, destination.startKey()) <= 0) {
-                results.add(Result.UNCHANGED);
+                results.add(Result.createWithoutRows(null));
                 continue;
             }
             long cursor = destination.position().checkpointKey() == null
                     ? index
                     : destination.position().cursor();
             Long digest = computeDigest(destination, digests, index);
+            FrameRows rows = shares.get(destinationIndex).buildRows();
             results.add(
                     nextKey == null
                             ? new Result(
                                     new FeedPosition(SegmentState.COMPLETE, cursor, index, chain, null),
-                                    digest != null && tableDigest != null && !digest.equals(tableDigest))
+                                    digest != null && tableDigest != null && !digest.equals(tableDigest),
+                                    rows)
                             : new Result(
                                     new FeedPosition(SegmentState.COPYING, cursor, index, chain, nextKey, digest),
-                                    false));
+                                    false,
+                                    rows));
         }
         return Optional.of(new ChunkEnd(index, nextKey, results));
     }
@@ -156,6 +171,7 @@ final class CopyReader {
         return earlierDigest == null
                 ? null
                 : digestsByStartKey.tailMap(destination.startKey()).values().stream()
+                        .map(digest -> digest[0])
                         .reduce(earlierDigest, Long::sum);
     }
 
@@ -166,19 +182,17 @@ final class CopyReader {
     /** After a long pause, a copy's digest follows the change log in steps without rows, each of which is a checkpoint. */
     private Result advanceDigest(FeedPosition position, StoreReader snapshot, CopyDigests digests, long lastIndex) {
         if (!isFarBehind(position, lastIndex)) {
-            return Result.UNCHANGED;
+            return Result.createWithoutRows(null);
         }
         long index = position.highWaterMark() + MAX_ENTRY_COUNT;
         Long chain = new ChangeLog(snapshot, keyspace).findChain(index);
         Long digest = digests.computeCopiedDigest(position, index);
-        return new Result(
-                new FeedPosition(
-                        SegmentState.COPYING, position.cursor(), index, chain, position.checkpointKey(), digest),
-                false);
+        return Result.createWithoutRows(new FeedPosition(
+                SegmentState.COPYING, position.cursor(), index, chain, position.checkpointKey(), digest));
     }
 
     long getByteCount() {
-        return byteCount;
+        return scannedBytes + copiedBytes;
     }
 
     long getRowCount() {
@@ -199,28 +213,54 @@ final class CopyReader {
     }
 
     private void copyRow(List<ViewFunction> views, byte[] key, byte[] record, ValueLoader loader) {
-        byteCount += key.length + record.length;
-        digestsByStartKey.merge(digestsByStartKey.floorKey(key), Hashes.hashRow(key, record), Long::sum);
+        scannedBytes += key.length + record.length;
+        (digestsByStartKey.size() == 1 ? digestsByStartKey.firstEntry() : digestsByStartKey.floorEntry(key))
+                        .getValue()[0] +=
+                Hashes.hashRow(key, record);
         BaseRow baseRow = BaseRow.decodeLiveCells(record);
-        for (ViewFunction view : views) {
-            for (ViewRow row : view.deriveRows(key, baseRow, loader)) {
-                distributeRow(view, key, row, loader);
+        ViewInput input = new ViewInput(key, baseRow, loader, scratch, false);
+        for (int index = 0; index < views.size(); index++) {
+            ViewFunction view = views.get(index);
+            if (!view.hasSingleVersion(baseRow)) {
+                for (ViewRow row : view.deriveRows(key, baseRow, loader)) {
+                    distributeRow(
+                            view,
+                            key,
+                            row.key(),
+                            share -> share.addMutation(RowMutation.createPut(row, List.of(), loader)));
+                }
+                continue;
+            }
+            byte[] viewKey = view.deriveKey(input);
+            if (viewKey != null) {
+                distributeRow(view, key, viewKey, share -> addRow(view, input, viewKey, loader, share));
             }
         }
     }
 
-    private void distributeRow(ViewFunction view, byte[] baseKey, ViewRow row, ValueLoader loader) {
-        int viewRange = row.getViewRange(keyspace.layout());
+    private static void addRow(
+            ViewFunction view, ViewInput input, byte[] viewKey, ValueLoader loader, CopiedRows share) {
+        view.deriveRecord(input);
+        if (input.hasLargeCell()) {
+            share.addMutation(RowMutation.createPut(input.copyRow(viewKey), List.of(), loader));
+        } else {
+            share.addRow(new ByteSlice(viewKey), input.getRecord(new ByteSlice()));
+        }
+    }
+
+    /** Passes the share of each destination of {@code viewKey} to {@code rowAdder}. */
+    private void distributeRow(ViewFunction view, byte[] baseKey, byte[] viewKey, Consumer<CopiedRows> rowAdder) {
+        int viewRange = keyspace.layout().getRange(RowKeys.getToken(viewKey));
         for (int index = 0; index < destinations.size(); index++) {
             Destination destination = destinations.get(index);
             if (destination.viewId() == view.getView().id()
                     && destination.viewRanges().get(viewRange)
                     && Arrays.compareUnsigned(baseKey, destination.startKey()) >= 0) {
-                RowMutation mutation = RowMutation.createPut(row, List.of(), loader);
-                destination.mutations().add(mutation);
-                byteCount += mutation.getByteCount();
-                shareBytes[index] += mutation.getByteCount();
-                largestShareBytes = Math.max(largestShareBytes, shareBytes[index]);
+                CopiedRows share = shares.get(index);
+                long oldShareBytes = share.getRowBytes();
+                rowAdder.accept(share);
+                copiedBytes += share.getRowBytes() - oldShareBytes;
+                largestShareBytes = Math.max(largestShareBytes, share.getRowBytes());
             }
         }
     }

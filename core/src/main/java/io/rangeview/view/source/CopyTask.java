@@ -5,6 +5,7 @@ import io.rangeview.schema.KeyRange;
 import io.rangeview.table.replica.BaseReplica;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.RejectionCause;
 import io.rangeview.view.stream.SegmentState;
 import java.util.ArrayList;
@@ -120,15 +121,11 @@ final class CopyTask {
                 snapshot -> reader.readChunk(snapshot, replica.getLatestSchema()),
                 indexExtractor,
                 chunkEnd -> {
-                    sendChunks(activeFeeds, destinations, reader, chunkEnd == null ? null : chunkEnd.orElse(null));
+                    sendChunks(activeFeeds, reader, chunkEnd == null ? null : chunkEnd.orElse(null));
                 });
     }
 
-    private void sendChunks(
-            List<OutgoingFeed> activeFeeds,
-            List<CopyReader.Destination> destinations,
-            CopyReader reader,
-            CopyReader.@Nullable ChunkEnd end) {
+    private void sendChunks(List<OutgoingFeed> activeFeeds, CopyReader reader, CopyReader.@Nullable ChunkEnd end) {
         boolean hasDrifted = false;
         for (int index = 0; index < activeFeeds.size(); index++) {
             OutgoingFeed feed = activeFeeds.get(index);
@@ -140,7 +137,7 @@ final class CopyTask {
                     hasDrifted |= !resumedFeeds.contains(feed);
                     control.rejectFeed(feed, RejectionCause.CHAIN_MISMATCH);
                 } else if (result.position() != null) {
-                    sendChunk(feed, result.position(), destinations.get(index));
+                    sendChunk(feed, result.position(), result.rows());
                 }
             }
         }
@@ -157,8 +154,8 @@ final class CopyTask {
         }
     }
 
-    private void sendChunk(OutgoingFeed feed, FeedPosition position, CopyReader.Destination destination) {
-        feed.sendPacedFrame(FrameKind.COPY, position, destination.mutations());
+    private void sendChunk(OutgoingFeed feed, FeedPosition position, FrameRows rows) {
+        feed.sendPacedFrame(FrameKind.COPY, position, rows);
         if (position.state() == SegmentState.COMPLETE) {
             control.advanceFeed(feed);
         }
@@ -171,7 +168,6 @@ final class CopyTask {
 
     private CopyReader.Destination createDestination(OutgoingFeed feed) {
         byte[] startKey = Objects.requireNonNullElse(feed.getPosition().checkpointKey(), tableKeys.start());
-        return new CopyReader.Destination(
-                feed.getViewId(), feed.getViewRanges(), feed.getPosition(), startKey, new ArrayList<>());
+        return new CopyReader.Destination(feed.getViewId(), feed.getViewRanges(), feed.getPosition(), startKey);
     }
 }

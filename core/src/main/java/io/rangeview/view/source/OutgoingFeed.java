@@ -4,10 +4,10 @@ import io.rangeview.codec.FeatureVersions;
 import io.rangeview.runtime.Clock;
 import io.rangeview.table.apply.ViewDeltas;
 import io.rangeview.table.replica.BaseReplica;
-import io.rangeview.table.row.RowMutation;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameBuilder;
 import io.rangeview.view.stream.FrameKind;
+import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.PositionHolder;
 import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamRequest;
@@ -208,7 +208,7 @@ final class OutgoingFeed {
     }
 
     /** Sends a copy or catch-up frame, which uses up credit. Most copy frames without rows are left to the next frame. */
-    void sendPacedFrame(FrameKind kind, FeedPosition newPosition, List<RowMutation> mutations) {
+    void sendPacedFrame(FrameKind kind, FeedPosition newPosition, FrameRows mutations) {
         long nowNanos = clock.getMonotonicNanos();
         boolean isOnlyCheckpoint = mutations.isEmpty() && newPosition.checkpointKey() != null;
         if (isOnlyCheckpoint && nowNanos - lastPacedFrameNanos < EMPTY_COPY_FRAME_INTERVAL_NANOS) {
@@ -217,7 +217,7 @@ final class OutgoingFeed {
         }
         unacknowledgedFrameCount++;
         lastPacedFrameNanos = nowNanos;
-        sender.sendBulk(new StreamEvent.Frame(number, kind, subscriberCursor, newPosition, 0, mutations));
+        sender.sendBulk(new StreamEvent.Frame(number, kind, subscriberCursor, newPosition, 0, mutations, List.of()));
         recordSentPosition(newPosition);
     }
 

@@ -56,8 +56,11 @@ final class BuildCheckpointer {
         this.groups = groups;
         this.completionCheck =
                 new CoalescedTask(task -> runtime.loop().schedule(COMPLETION_CHECK_DELAY_NANOS, task), () -> {
-                    if (areAllComplete(groups.get())) {
+                    List<SegmentGroup> currentGroups = groups.get();
+                    if (currentGroups.stream().allMatch(group -> group.getState() == SegmentState.COMPLETE)) {
                         completionListener.run();
+                    }
+                    if (areAllCopied(currentGroups)) {
                         flushIfDue();
                     }
                 });
@@ -67,6 +70,10 @@ final class BuildCheckpointer {
         this.flusher = new StoreFlusher(runtime, store);
         this.lastFlushNanos = runtime.getNowNanos();
         this.nextFlushNumber = store.getNextFlushNumber();
+    }
+
+    long getNextFlushNumber() {
+        return store.getNextFlushNumber();
     }
 
     void recordProgress() {
@@ -105,15 +112,15 @@ final class BuildCheckpointer {
         if (hasNewProgress) {
             List<SegmentGroup> currentGroups = groups.get();
             addCheckpoint(currentGroups);
-            isDue |= areAllComplete(currentGroups);
+            isDue |= areAllCopied(currentGroups);
         }
         if (isDue) {
             startFlush();
         }
     }
 
-    private static boolean areAllComplete(List<SegmentGroup> currentGroups) {
-        return currentGroups.stream().allMatch(group -> group.getState() == SegmentState.COMPLETE);
+    private static boolean areAllCopied(List<SegmentGroup> currentGroups) {
+        return currentGroups.stream().allMatch(SegmentGroup::isCopied);
     }
 
     private void addCheckpoint(List<SegmentGroup> currentGroups) {

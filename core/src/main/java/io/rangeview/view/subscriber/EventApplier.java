@@ -1,5 +1,7 @@
 package io.rangeview.view.subscriber;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangeview.runtime.Clock;
 import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
@@ -11,8 +13,10 @@ import io.rangeview.view.stream.StreamEvent;
 import io.rangeview.view.stream.StreamRequest;
 import io.rangeview.view.stream.SubscriberMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +28,9 @@ import java.util.function.Consumer;
  *
  * <p>Live events join the writer's next batch at once. Bulk messages wait in a queue, and each batch takes only a few, so
  * that a live row waits for little of a copy. A waiting frame has not changed its group's position (invariant I7).
+ *
+ * <p>The store may hide copied rows until their flush. So the frame that completes such a copy is held until then, with the feed's later frames
+ * and their credit. No complete segment has a hidden row.
  */
 final class EventApplier {
     private static final long BULK_BYTES_PER_BATCH = 256 << 10;
@@ -34,6 +41,7 @@ final class EventApplier {
     private final FeedConsumer consumer;
     private final Listener listener;
     private final ArrayDeque<BulkMessage> bulkQueue = new ArrayDeque<>();
+    private final Map<FeedId, List<StreamEvent.Frame>> heldFramesByFeed = new HashMap<>();
     private boolean isStoringBulk;
 
     /** The events that may change a group's source, or the gate. */
@@ -49,6 +57,8 @@ final class EventApplier {
     }
 
     private record BulkMessage(IncomingStream stream, SubscriberMessage message) {}
+
+    private record FeedId(IncomingStream stream, int feedNumber) {}
 
     EventApplier(Clock clock, ViewWriter writer, FrameWriter frameWriter, FeedConsumer consumer, Listener listener) {
         this.clock = clock;
@@ -72,7 +82,7 @@ final class EventApplier {
                 return;
             }
         }
-        returnCreditAfterWrite(stream, message);
+        returnCreditAfterWrite(stream, Lane.LIVE, message.getByteCount());
     }
 
     /** Returns whether the event was valid. One for a feed that this node has left is ignored. */
@@ -198,11 +208,7 @@ final class EventApplier {
         while (byteCount < BULK_BYTES_PER_BATCH && !bulkQueue.isEmpty()) {
             BulkMessage next = bulkQueue.removeFirst();
             byteCount += next.message().getByteCount();
-            if (next.message().events().stream().allMatch(event -> applyBulkEvent(next.stream(), event))) {
-                returnCreditAfterWrite(next.stream(), next.message());
-            } else {
-                listener.handleInvalidEvent(next.stream());
-            }
+            applyBulkEvents(next.stream(), next.message().events());
         }
         writer.runAfterWrite(() -> {
             isStoringBulk = false;
@@ -210,28 +216,48 @@ final class EventApplier {
         });
     }
 
-    private boolean applyBulkEvent(IncomingStream stream, StreamEvent event) {
-        if (!(event instanceof StreamEvent.Frame frame) || frame.kind() == FrameKind.LIVE) {
-            return false;
+    private void applyBulkEvents(IncomingStream stream, List<? extends StreamEvent> events) {
+        long storedBytes = 0;
+        for (StreamEvent event : events) {
+            if (!(event instanceof StreamEvent.Frame frame) || frame.kind() == FrameKind.LIVE) {
+                listener.handleInvalidEvent(stream);
+                return;
+            }
+            SegmentGroup group = stream.findGroup(frame.feedNumber());
+            List<StreamEvent.Frame> heldFrames = heldFramesByFeed.get(new FeedId(stream, frame.feedNumber()));
+            if (group == null) {
+                storedBytes += frame.getByteCount();
+            } else if (heldFrames != null) {
+                heldFrames.add(frame);
+            } else if (group.getSubscription().isLive() || !group.canApply(frame)) {
+                listener.handleInvalidEvent(stream);
+                return;
+            } else {
+                storedBytes += applyBulkFrame(stream, group, frame);
+            }
         }
-        SegmentGroup group = stream.findGroup(frame.feedNumber());
-        if (group == null) {
-            return true;
-        }
-        if (group.getSubscription().isLive() || !group.canApply(frame)) {
-            return false;
-        }
+        returnCreditAfterWrite(stream, Lane.BULK, storedBytes);
+    }
+
+    /** Returns the credit of the part of {@code frame} that it has not held. */
+    private long applyBulkFrame(IncomingStream stream, SegmentGroup group, StreamEvent.Frame frame) {
         group.getSubscription().recordBulkFrame(clock.getMonotonicNanos());
+        if (frameWriter.needsFlushBeforeCompletion(group, frame)) {
+            FeedId feedId = new FeedId(stream, frame.feedNumber());
+            StreamEvent.Frame remainingFrame = frameWriter.writeLastRows(
+                    group, frame, () -> applyBulkEvents(stream, requireNonNull(heldFramesByFeed.remove(feedId))));
+            heldFramesByFeed.put(feedId, new ArrayList<>(List.of(remainingFrame)));
+            return frame.getByteCount() - remainingFrame.getByteCount();
+        }
+
         StreamRequest acknowledgement = new StreamRequest.Acknowledgement(frame.feedNumber());
         // Reads wait for the end of a catch-up. A copy has further frames and tasks to send meanwhile.
         Consumer<StreamRequest> sender = frame.kind() == FrameKind.COPY ? stream::sendDeferrable : stream::sendRequest;
         frameWriter.writeBulkFrame(group, frame, () -> sender.accept(acknowledgement));
-        return true;
+        return frame.getByteCount();
     }
 
-    private void returnCreditAfterWrite(IncomingStream stream, SubscriberMessage message) {
-        Lane lane = message.lane();
-        long byteCount = message.getByteCount();
+    private void returnCreditAfterWrite(IncomingStream stream, Lane lane, long byteCount) {
         writer.runAfterWrite(() -> stream.returnCredit(lane, byteCount));
     }
 }

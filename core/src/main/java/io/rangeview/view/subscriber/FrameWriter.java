@@ -1,13 +1,19 @@
 package io.rangeview.view.subscriber;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rangeview.cluster.ClusterMetadata;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.codec.FeatureVersions;
 import io.rangeview.flow.MaintenancePriority;
 import io.rangeview.metrics.Counters;
 import io.rangeview.metrics.ViewLags;
+import io.rangeview.schema.RowKeys;
+import io.rangeview.schema.Table;
 import io.rangeview.storage.Store;
 import io.rangeview.view.gate.ViewGate;
 import io.rangeview.view.paging.FrameRecorders;
+import io.rangeview.view.stream.FeedPosition;
 import io.rangeview.view.stream.FrameKind;
 import io.rangeview.view.stream.FrameRows;
 import io.rangeview.view.stream.SegmentState;
@@ -15,9 +21,13 @@ import io.rangeview.view.stream.StreamEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a frame's rows and its group's new position to the same batch of the {@link ViewWriter}, and counts them. */
 final class FrameWriter {
+    /** A copy's rows are deferred once a frame has this fraction of a flush period. A smaller view is ready one flush sooner, and stays cached. */
+    private static final int MIN_DEFERRED_FRAME_DIVISOR = 8192;
+
     private final SubscriberEnvironment environment;
     private final Counters counters;
     private final ViewLags viewLags;
@@ -113,7 +123,16 @@ final class FrameWriter {
             writer.markGateOutdated(group.getFeed());
         }
         writer.markFeedChanged(group.getFeed());
-        group.divertStagedRows(frame.mutations()).visitRows(bulkRow -> writer.addRow(group.getFeed(), bulkRow));
+        if (frame.position().state() == SegmentState.COMPLETE && group.hasDeferredRows()) {
+            throw new IllegalStateException("view " + group.getFeed().getViewId()
+                    + ": a segment cannot be complete while the store may hide its rows");
+        }
+        if (frame.position().state() == SegmentState.COPYING && canDeferRows(group, frame)) {
+            group.addDeferredFrame();
+            frame.mutations().visitRows(bulkRow -> writer.addDeferrableRow(group.getFeed(), bulkRow));
+        } else {
+            group.divertStagedRows(frame.mutations()).visitRows(bulkRow -> writer.addRow(group.getFeed(), bulkRow));
+        }
         recordFrameAfterWrite(group, frame, 0);
         group.skipTo(frame.position());
         int rowCount = frame.mutations().getRowCount();
@@ -128,6 +147,66 @@ final class FrameWriter {
         writer.runAfterWrite(() -> environment
                 .budget()
                 .paceWrite(MaintenancePriority.REBUILD, store, byteCount, rowCount, acknowledgement));
+    }
+
+    /** Returns whether {@code frame} ends a copy, and needs {@link #writeLastRows} instead of {@link #writeBulkFrame}. */
+    boolean needsFlushBeforeCompletion(SegmentGroup group, StreamEvent.Frame frame) {
+        return frame.kind() == FrameKind.COPY
+                && frame.position().state() == SegmentState.COMPLETE
+                && (group.hasDeferredRows() || (canDeferRows(group, frame) && findEndKey(group) != null));
+    }
+
+    /**
+     * Writes the rows of a copy's last frame, with a checkpoint at the end of the base range, and returns the frame that remains. The source has
+     * checked the copy's digest, so that checkpoint needs none. {@code callback} runs once all the group's rows are visible.
+     */
+    StreamEvent.Frame writeLastRows(SegmentGroup group, StreamEvent.Frame frame, Runnable callback) {
+        StreamEvent.Frame remainingFrame = frame;
+        byte[] endKey = findEndKey(group);
+        if (endKey != null) {
+            FeedPosition end = frame.position();
+            var checkpoint =
+                    new FeedPosition(SegmentState.COPYING, end.cursor(), end.highWaterMark(), end.chain(), endKey);
+            writeBulkFrame(
+                    group,
+                    new StreamEvent.Frame(
+                            frame.feedNumber(),
+                            FrameKind.COPY,
+                            frame.fromCursor(),
+                            checkpoint,
+                            0,
+                            frame.mutations(),
+                            List.of()),
+                    () -> {});
+            remainingFrame = new StreamEvent.Frame(frame.feedNumber(), FrameKind.COPY, end.cursor(), end, 0, List.of());
+        }
+
+        Runnable release = group.holdCompletion();
+        checkpointer.flushSoon(() -> {
+            release.run();
+            callback.run();
+        });
+        checkpointer.recordCompletedTask();
+        return remainingFrame;
+    }
+
+    private boolean canDeferRows(SegmentGroup group, StreamEvent.Frame frame) {
+        return group.getStaging() == null
+                && frame.mutations().getRowBytes() >= store.getBulkWriteBytes() / MIN_DEFERRED_FRAME_DIVISOR
+                && store.getNextFlushNumber() > group.getClearingFlushNumber();
+    }
+
+    /** Returns null if the view is dropped, or copies partial rows instead of base rows. */
+    private byte @Nullable [] findEndKey(SegmentGroup group) {
+        ClusterMetadata metadata = environment.getMetadata();
+        Table view = metadata.schema().findTable(group.getFeed().getViewId());
+        return view == null || view.isAggregateView()
+                ? null
+                : RowKeys.getKeyRange(
+                                requireNonNull(view.view()).baseTableId(),
+                                metadata.getLayout(),
+                                group.getFeed().getBaseRange())
+                        .end();
     }
 
     private void recordCopyProgress(SegmentGroup group, int rowCount, long byteCount) {

@@ -30,6 +30,10 @@ final class SegmentGroup {
     private boolean hasUnreportedDrift;
     private boolean areSegmentsReported;
     private long copiedRowCount;
+    private long clearingFlushNumber;
+    private long deferredFrameCount;
+    private long flushedFrameCount;
+    private int heldCompletionCount;
 
     SegmentGroup(IncomingFeed feed, BitSet viewRanges, FeedPosition position) {
         this.feed = feed;
@@ -107,6 +111,39 @@ final class SegmentGroup {
 
     void markCompletionFlushed() {
         isCompletionFlushed = true;
+    }
+
+    /** Returns a flush that has all writes of the group's keys from before their clearing, or 0. */
+    long getClearingFlushNumber() {
+        return clearingFlushNumber;
+    }
+
+    void setClearingFlushNumber(long flushNumber) {
+        clearingFlushNumber = flushNumber;
+    }
+
+    /** Returns whether the store may still hide some of the group's copied rows. */
+    boolean hasDeferredRows() {
+        return flushedFrameCount < deferredFrameCount;
+    }
+
+    void addDeferredFrame() {
+        deferredFrameCount++;
+    }
+
+    /** Notes that the copy lacks only a flush, and returns the action to run after that. */
+    Runnable holdCompletion() {
+        heldCompletionCount++;
+        long frameCount = deferredFrameCount;
+        return () -> {
+            heldCompletionCount--;
+            flushedFrameCount = Math.max(flushedFrameCount, frameCount);
+        };
+    }
+
+    /** Returns whether the group needs no further row of a copy. */
+    boolean isCopied() {
+        return getState() == SegmentState.COMPLETE || heldCompletionCount > 0;
     }
 
     boolean isRemoved() {

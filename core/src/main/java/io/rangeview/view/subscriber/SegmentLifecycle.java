@@ -259,6 +259,7 @@ final class SegmentLifecycle implements FeedConsumer {
         writer.setGeneration(group.getFeed(), group.getViewRanges(), generation);
         writer.runAfterWrite(() -> {
             if (!group.isRemoved()) {
+                group.setClearingFlushNumber(checkpointer.getNextFlushNumber());
                 group.setPosition(FeedPosition.createUnbuilt(
                         SegmentState.COPYING, group.getPosition().highWaterMark()));
                 writer.markFeedChanged(group.getFeed());

@@ -94,6 +94,15 @@ final class ViewWriter {
         }
     }
 
+    /** As {@link #addRow}, for a copied row that the store may hide until its flush. */
+    void addDeferrableRow(IncomingFeed feed, FeedRow row) {
+        int operationIndex = writes.getOperationCount();
+        addRow(feed, row);
+        if (!row.isDelete()) {
+            writes.markDeferrable(operationIndex);
+        }
+    }
+
     /** Returns a number that changes whenever later rows go to another batch. */
     long getBatchNumber() {
         return batchNumber;

@@ -38,8 +38,8 @@ class CopyReaderTest {
         for (int index = 0; index < destinationCount; index++) {
             BitSet viewRanges = new BitSet();
             viewRanges.set(0, index < receivingCount);
-            destinations.add(new CopyReader.Destination(
-                    TestRange.VIEW_ID, viewRanges, START_POSITION, tableKeys.start(), new ArrayList<>()));
+            destinations.add(
+                    new CopyReader.Destination(TestRange.VIEW_ID, viewRanges, START_POSITION, tableKeys.start()));
         }
         var reader = new CopyReader(TestRange.KEYSPACE, tableKeys, destinations, new Counters(), CHUNK_BYTES);
 
@@ -92,8 +92,7 @@ class CopyReaderTest {
     private static CopyReader.Result copyRow(TestRange range, FeedPosition position) {
         var tableKeys = TestRange.KEYSPACE.getRowKeys(TestRange.TABLE.id());
         byte[] startKey = Objects.requireNonNullElse(position.checkpointKey(), tableKeys.start());
-        var destination =
-                new CopyReader.Destination(TestRange.VIEW_ID, new BitSet(), position, startKey, new ArrayList<>());
+        var destination = new CopyReader.Destination(TestRange.VIEW_ID, new BitSet(), position, startKey);
         return new CopyReader(TestRange.KEYSPACE, tableKeys, List.of(destination), new Counters(), 1)
                 .readChunk(
                         range.baseStore,
