@@ -31,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +51,9 @@ record UniformWorkload(CqlSession session, int rowCount) {
     private static final List<String> VIEW_COLUMNS = List.of("driver", "depot");
     private static final int ROWS_PER_VIEW_PARTITION = 200;
     private static final int MAX_BATCH_BYTES = 64 << 10;
-    private static final int MAX_CONCURRENT_BATCHES = 32;
+    private static final int LOAD_THREAD_COUNT = 4;
+    private static final int MAX_BATCH_PARTITION_ROW_COUNT = 128;
+    private static final int MAX_CONCURRENT_BATCHES = 16;
     private static final int MAX_CONCURRENT_UPDATES = 1000;
     private static final int MAX_ATTEMPT_COUNT = 300;
 
@@ -70,7 +73,7 @@ record UniformWorkload(CqlSession session, int rowCount) {
                 workload.createSchema(Integer.parseInt(arguments[4]));
                 int stepRowCount = Math.ceilDiv(workload.rowCount, Integer.parseInt(arguments[7]));
                 for (int startId = 0; startId < workload.rowCount; startId += stepRowCount) {
-                    workload.loadRows(
+                    workload.loadRowsInParallel(
                             startId,
                             Math.min(workload.rowCount, startId + stepRowCount),
                             Integer.parseInt(arguments[3]),
@@ -121,7 +124,18 @@ record UniformWorkload(CqlSession session, int rowCount) {
         return PARTITION_ROW_COUNT == 1 ? result : result.setInt("item", rowIndex % PARTITION_ROW_COUNT);
     }
 
-    /** Each batch has rows of one range, so that it is one log entry. */
+    /** One thread binds fewer small rows than a node stores. */
+    private void loadRowsInParallel(int startId, int endId, int payloadBytes, int rangeCount, int hotPercent) {
+        int threadRowCount = Math.ceilDiv(endId - startId, LOAD_THREAD_COUNT);
+        CompletableFuture.allOf(IntStream.iterate(startId, id -> id < endId, id -> id + threadRowCount)
+                        .mapToObj(id -> CompletableFuture.runAsync(
+                                () -> loadRows(id, Math.min(endId, id + threadRowCount), payloadBytes, rangeCount, hotPercent),
+                                Thread.ofPlatform()::start))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    /** Each batch has whole partitions of one range. Batches that share a partition would run one after the other. */
     private void loadRows(int startId, int endId, int payloadBytes, int rangeCount, int hotPercent) {
         PreparedStatement insert = session.prepare("INSERT INTO uniform.rows (driver, depot, status, payload, %s) VALUES (?, ?, 0, ?, %s)"
                 .formatted(joinKeyColumns("%s", ", "), joinKeyColumns(":%s", ", ")));
@@ -139,7 +153,7 @@ record UniformWorkload(CqlSession session, int rowCount) {
             long token = ((Murmur3Token) new Murmur3TokenFactory().hash(row.getRoutingKey())).getValue();
             long range = Math.unsignedMultiplyHigh(token ^ Long.MIN_VALUE, rangeCount);
             batchesByRange.computeIfAbsent(range, _ -> new ArrayList<>()).add(row);
-            if (batchesByRange.get(range).size() == batchRowCount) {
+            if (batchesByRange.get(range).size() >= batchRowCount && (id + 1) % Math.min(PARTITION_ROW_COUNT, MAX_BATCH_PARTITION_ROW_COUNT) == 0) {
                 startBatch(batchesByRange.remove(range), permits);
             }
         }

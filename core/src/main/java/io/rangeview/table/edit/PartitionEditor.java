@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionEditor {
     public static final int MAX_DELETED_ROWS_PER_ENTRY = 512;
     public static final long MAX_DELETED_BYTES_PER_ENTRY = 8 << 20;
+    /** A seek costs about as much as reading four absent rows, and may be in vain. No loop applies a write of so many rows. */
+    private static final int MIN_PROBED_ROW_COUNT = 24;
+
     private static final int MAX_RANGE_TOMBSTONES = 10_000;
     private static final long MAX_RANGE_TOMBSTONE_KEY_BYTES = 8 << 20;
     private static final long MAX_ROW_BYTES = 16 << 20;
@@ -106,11 +109,28 @@ public final class PartitionEditor {
             // delete.
             boolean isEarlier = write.conditions() != null && deletesPartitionOrRange(operation);
             applyOperation(write.partitionKey(), operation, isEarlier ? order.toPreviousMicrosecond() : order);
+            if (index == 0 && write.operations().size() >= MIN_PROBED_ROW_COUNT) {
+                probeLaterRows(write.operations().getLast());
+            }
         }
         if (!order.isFormat3() && !unfinishedDeletes.isEmpty()) {
             excludeRewrittenRows();
         }
         checkRows();
+    }
+
+    /** If the write's first row is new, those up to the row of {@code lastOperation} probably are too. */
+    private void probeLaterRows(RowOperation lastOperation) {
+        RowEditor firstRow = rows.findNextRow(null);
+        if (firstRow != null
+                && firstRow.getOldRecord() == null
+                && lastOperation instanceof RowOperation.Upsert upsert) {
+            byte[] lastKey = encodeRowKey(upsert.clustering());
+            buffer.probeKeys(
+                    Arrays.compareUnsigned(firstRow.getKey(), lastKey) < 0
+                            ? new KeyRange(firstRow.getKey(), KeyRange.getSuccessor(lastKey))
+                            : new KeyRange(lastKey, KeyRange.getSuccessor(firstRow.getKey())));
+        }
     }
 
     /** Builds the rows, and checks the limits of their size. */

@@ -6,6 +6,7 @@ import io.rangeview.codec.ByteReader;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
+import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.StoreReader;
 import io.rangeview.storage.WriteSet;
@@ -50,6 +51,9 @@ public final class RowBuffer {
     private @Nullable WriteSet writes;
     private @Nullable LargeCellKeys lastCellKeys;
 
+    /** An interval in which the store has no row. */
+    private @Nullable KeyRange absentKeys;
+
     /** By row key, the batch's last mutation and its large values by column id. */
     private record Index(
             NavigableMap<byte[], RowMutation> lastMutations, NavigableMap<byte[], Map<Integer, byte[]>> largeValues) {}
@@ -90,7 +94,19 @@ public final class RowBuffer {
     public byte @Nullable [] getRecord(byte[] key) {
         readPartitions.addKey(key);
         RowMutation mutation = findMutation(key);
-        return mutation == null ? store.get(Family.ROWS, key) : mutation.record();
+        if (mutation != null) {
+            return mutation.record();
+        }
+        return absentKeys != null && absentKeys.contains(key) ? null : store.get(Family.ROWS, key);
+    }
+
+    /** Replaces the store's reads of {@code keys} by one seek, if it has no row there and would search its files for each. It changes no result. */
+    public void probeKeys(KeyRange keys) {
+        if (store instanceof Store files && files.exceedsScanCache()) {
+            try (StoreIterator rows = store.openIterator(Family.ROWS, keys.start(), keys.end(), false, false)) {
+                absentKeys = rows.next() ? null : keys;
+            }
+        }
     }
 
     /** Returns the value of a live cell of the record that {@link #getRecord} returns. */
