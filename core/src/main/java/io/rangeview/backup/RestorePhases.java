@@ -172,6 +172,7 @@ record RestorePhases(Driver driver) {
 
     private CompletableFuture<Map<Integer, TaskResult>> runTasks(RestoreSource source, IntFunction<Task> taskFactory) {
         return new RangeTasks(driver, source.images().size(), _ -> driver.listReachableMembers(), taskFactory, true)
+                .scaleWithShards(driver.environment().runtime().shardCount())
                 .runTasks();
     }
 

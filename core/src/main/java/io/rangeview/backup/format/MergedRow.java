@@ -18,8 +18,7 @@ final class MergedRow {
     MergedRow(RowMutation newest, boolean needsLargeCells) {
         this.newest = newest;
         if (needsLargeCells) {
-            missingCells.addAll(BaseRow.decodeLiveCells(newest.record()).cells());
-            missingCells.removeIf(cell -> !cell.isLarge());
+            missingCells.addAll(BaseRow.decodeLiveCells(newest.record()).cells().listLargeCells());
         }
         addVersion(newest);
     }

@@ -30,6 +30,8 @@ final class ReplicaLoad {
     private final RangeLayout layout;
     private final ReaderRunner readerRunner;
 
+    private CompletableFuture<?> previousWrite = CompletableFuture.completedFuture(true);
+
     /** Workers set it, one at a time. */
     private boolean hasOmittedRows;
 
@@ -83,22 +85,22 @@ final class ReplicaLoad {
                         source -> readerRunner.runReader(
                                 source,
                                 reader -> steps.repeatStep(() -> loadChunk(open, reader))
+                                        .thenCompose(_ -> previousWrite)
                                         .thenApply(_ -> TaskResult.EMPTY)))
                 .thenCompose(
                         _ -> this.<TableSeal>callReplica(done -> open.load().finishLoad(hasOmittedRows, done)))
                 .thenApply(seal -> new TaskResult.LoadState(false, true, seal));
     }
 
+    /** Reads a chunk while the previous one is being written. */
     private CompletableFuture<Boolean> loadChunk(OpenLoad open, ImageReader reader) {
-        return reader.readRows()
-                .thenCompose(rows -> this.<Boolean>callReplica(done -> open.load()
-                                .addRows(() -> selectRows(rows, open.schema(), reader.getPendingDeletes()), done))
-                        .thenCompose(_ -> environment.paceWrite(
-                                rows.stream()
-                                        .mapToLong(RowMutation::getByteCount)
-                                        .sum(),
-                                0))
-                        .thenApply(_ -> reader.hasMoreRows()));
+        return reader.readRows().thenCombine(previousWrite, (rows, _) -> {
+            byte[] pendingDeletes = reader.getPendingDeletes();
+            previousWrite = this.<Long>callReplica(done ->
+                            open.load().addRows(() -> selectRows(rows, open.schema(), pendingDeletes), done))
+                    .thenCompose(byteCount -> environment.paceWrite(byteCount, 0));
+            return reader.hasMoreRows();
+        });
     }
 
     private List<RowMutation> selectRows(List<RowMutation> rows, RangeSchema schema, byte[] pendingDeletes) {

@@ -60,11 +60,13 @@ public final class RowIngester implements AutoCloseable {
         tableIds.forEach(tableId -> summariesByTableId.put(tableId, new TableSummary()));
     }
 
-    /** Adds whole rows of this range under the ids of their staged tables. Their keys should ascend, as each descent starts another file. */
-    public void addRows(List<RowMutation> rows) {
+    /** Adds whole rows of this range under the ids of their staged tables, and returns their size. Their keys should ascend, as each descent starts another file. */
+    public long addRows(List<RowMutation> rows) {
+        long startByteCount = byteCount;
         rows.forEach(this::addRow);
         store.write(writes);
         writes.clearOperations();
+        return byteCount - startByteCount;
     }
 
     /** Stores the remaining rows. They are durable after the next flush. */

@@ -97,13 +97,8 @@ public final class ReplicaLoads {
         }
 
         /** As {@link RowIngester#addRows}. {@code rowSupplier} runs on a worker. */
-        public void addRows(Supplier<List<RowMutation>> rowSupplier, Consumer<@Nullable Boolean> callback) {
-            runStep(
-                    () -> {
-                        requireNonNull(ingester).addRows(rowSupplier.get());
-                        return true;
-                    },
-                    callback);
+        public void addRows(Supplier<List<RowMutation>> rowSupplier, Consumer<@Nullable Long> callback) {
+            runStep(() -> requireNonNull(ingester).addRows(rowSupplier.get()), callback);
         }
 
         /** Passes the seal to {@code callback} once it is durable, with all rows. */
