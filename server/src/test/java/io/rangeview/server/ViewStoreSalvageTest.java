@@ -1,6 +1,7 @@
 package io.rangeview.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import io.rangeview.admin.JobRequest;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The third of three nodes loses its whole view store, and then single table files, each of which holds one of the four view ranges. */
+/** The third of three nodes loses its whole view store, and then single table files. The view has four ranges. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ViewStoreSalvageTest {
     private static final int NODE_NUMBER = 3;
@@ -61,16 +62,23 @@ class ViewStoreSalvageTest {
         long storeBytes = restartAndCountCopiedBytes();
         assertThat(viewDirectory.resolveSibling("set-aside-view-1")).exists();
 
-        Path flippedFile = listCopiedTableFiles().getFirst();
-        byte[] content = Files.readAllBytes(flippedFile);
+        TableFiles.TableFile flippedFile = listRemovableTableFiles().getFirst();
+        byte[] content = Files.readAllBytes(flippedFile.path());
         content[content.length / 2] ^= 1;
-        Files.write(flippedFile, content);
-        assertThat(restartAndCountCopiedBytes()).isBetween(storeBytes / 8, storeBytes * 3 / 8);
-        assertThat(flippedFile).doesNotExist();
+        Files.write(flippedFile.path(), content);
+        assertCopiesRangesOf(flippedFile, storeBytes);
+        assertThat(flippedFile.path()).doesNotExist();
 
-        Files.delete(listCopiedTableFiles().getLast());
-        assertThat(restartAndCountCopiedBytes()).isBetween(storeBytes / 8, storeBytes * 3 / 8);
+        TableFiles.TableFile deletedFile = listRemovableTableFiles().getLast();
+        Files.delete(deletedFile.path());
+        assertCopiesRangesOf(deletedFile, storeBytes);
         assertThat(viewDirectory.resolveSibling("set-aside-view-2")).doesNotExist();
+    }
+
+    /** A copied file holds one range, unless a compaction has joined it with others. */
+    private void assertCopiesRangesOf(TableFiles.TableFile file, long storeBytes) throws InterruptedException {
+        int rangeCount = getRangeIndex(file.lastKey()) - getRangeIndex(file.firstKey()) + 1;
+        assertThat(restartAndCountCopiedBytes()).isCloseTo(storeBytes * rangeCount / 4, within(storeBytes / 8));
     }
 
     /** Runs the node until a repair has read all its files. */
@@ -87,12 +95,16 @@ class ViewStoreSalvageTest {
         return byteCount;
     }
 
-    /** Only a peer copy puts so few rows below level 0. */
-    private List<Path> listCopiedTableFiles() {
+    /** A key's token follows its table id. */
+    private static int getRangeIndex(byte[] key) {
+        return Byte.toUnsignedInt(key[Integer.BYTES]) >> 6;
+    }
+
+    /** A peer copy writes its rows below level 0. */
+    private List<TableFiles.TableFile> listRemovableTableFiles() {
         try (TableFiles files = new TableFiles(viewDirectory, RocksOptions.Role.VIEW)) {
             return files.listFiles().stream()
                     .filter(file -> file.family() == Family.ROWS && file.isRemovable())
-                    .map(TableFiles.TableFile::path)
                     .toList();
         }
     }
