@@ -2,6 +2,7 @@ package io.rangeview.protocol;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
+import com.datastax.oss.protocol.internal.ProtocolConstants.ConsistencyLevel;
 import com.datastax.oss.protocol.internal.ProtocolConstants.ErrorCode;
 import com.datastax.oss.protocol.internal.ProtocolConstants.EventType;
 import com.datastax.oss.protocol.internal.request.AuthResponse;
@@ -83,6 +84,7 @@ final class ClientSession {
     private final WireFormat format;
     private final InFlightUsage usage;
     private final ReadWindow readWindow;
+    private final ReadRetryLimiter readRetryLimiter;
     private final RequestPacer pacer;
     private final PlanMemoryQueue planMemoryQueue;
     private final Set<String> registeredEventTypes = new HashSet<>();
@@ -121,6 +123,7 @@ final class ClientSession {
         this.format = format;
         this.usage = usage;
         this.readWindow = readWindow;
+        this.readRetryLimiter = new ReadRetryLimiter(server.database());
         MemoryAccount waitingMemory = server.database().getMemoryAccounts().getAccount(MemoryUse.WAITING_STATEMENTS);
         this.pacer = new RequestPacer(channel, server.database(), server.activity(), waitingMemory, readingSuspender);
         this.planMemoryQueue = new PlanMemoryQueue(channel, waitingMemory, server.statements()::canPrecedeWrites);
@@ -230,7 +233,7 @@ final class ClientSession {
                                     header, request, pacing, policy, arrivalClient, arrivalNanos, pauseMicros)),
                     cause -> {
                         requests.finishRequest(request);
-                        refuseStatement(header, cause);
+                        refuseRead(header, request, cause);
                     });
             return;
         }
@@ -254,7 +257,7 @@ final class ClientSession {
         }
         Message refusal;
         if (server.statements().isPreparedRead(preparedId)) {
-            refusal = readWindow.refusesReads() ? READ_REFUSAL : null;
+            refusal = readWindow.refusesReads() ? limitRetries(READ_REFUSAL, ConsistencyLevel.ONE) : null;
         } else {
             boolean waitsInPacer = Pacing.classifyByDriver(driver, false) != Pacing.ORDERED || hasLowPriority();
             refusal = !waitsInPacer && server.database().refuseIfOverloaded(true) ? WRITE_REFUSAL : null;
@@ -276,9 +279,16 @@ final class ClientSession {
         return role != null && role.hasLowPriority();
     }
 
-    private void refuseStatement(FrameHeader header, String cause) {
-        submitMessage(header, ErrorResponses.createOverloaded(cause));
+    private void refuseRead(FrameHeader header, Message request, String cause) {
+        submitMessage(
+                header,
+                limitRetries(ErrorResponses.createOverloaded(cause), StatementDispatcher.getConsistency(request)));
         usage.removeRequest(header.bodyLength());
+    }
+
+    /** The shell retries nothing, and shows the text of {@code Overloaded}. */
+    private Message limitRetries(Message readFailure, int consistency) {
+        return isShell ? readFailure : readRetryLimiter.limitRetries(readFailure, consistency);
     }
 
     private void dispatchStatement(
@@ -323,7 +333,7 @@ final class ClientSession {
         readWindow.removeRead(header.streamId());
         Consumer<String> refuser = cause -> {
             requests.finishRequest(request);
-            refuseStatement(header, cause);
+            refuseRead(header, request, cause);
         };
         MemoryAccount memory = server.database().getMemoryAccounts().getAccount(MemoryUse.WAITING_SUBSCRIPTIONS);
         // The wait holds the decoded cursor beside the request.
@@ -415,6 +425,9 @@ final class ClientSession {
 
     private void writeFailure(int streamId, @Nullable UUID traceId, Message request, Throwable failure) {
         Message response = server.statements().describeFailure(request, failure);
+        if (request instanceof StatementRequest read && server.statements().isReadOnly(request)) {
+            response = limitRetries(response, read.consistency);
+        }
         Message sentResponse = isShell ? ErrorResponses.preserveText(response) : response;
         if (response instanceof Error error
                 && sentResponse instanceof Error sentError

@@ -62,7 +62,7 @@ final class ErrorResponses {
             case UNPREPARED -> new Unprepared(message, preparedId);
             case UNAVAILABLE -> new Unavailable(message, consistency, REQUIRED_REPLICA_COUNT, 0);
             case OVERLOADED -> createOverloaded(message);
-            case READ_TIMEOUT -> new ReadTimeout(message, consistency, 0, REQUIRED_REPLICA_COUNT, false);
+            case READ_TIMEOUT -> createReadTimeout(message, consistency);
             case WRITE_TIMEOUT -> createWriteTimeout(message, consistency);
         };
     }
@@ -86,6 +86,10 @@ final class ErrorResponses {
             return createError(ErrorCode.SERVER_ERROR, error.getClass().getSimpleName() + ": " + error.message);
         }
         return response;
+    }
+
+    static Message createReadTimeout(String message, int consistency) {
+        return new ReadTimeout(message, consistency, 0, REQUIRED_REPLICA_COUNT, false);
     }
 
     private static Message createWriteTimeout(String message, int consistency) {
