@@ -148,7 +148,7 @@ describes today's.
 ### Speed and scale
 
 - [Where the main job's time goes](design/main-job-profile.md)
-- [The main job on 60 machines](design/sixty-machines.md)
+- [The main job on 60 machines](design/sixty-machines.md), and [in three sites beyond memory](design/sixty-machines-three-sites.md)
 - [Release 0.5.0 beyond memory](design/data-path-baseline.md)
 - [The first stage of the new data path against 0.5.0](design/data-path-stage-1.md)
 - [Why the cheaper editor saved no CPU time](design/data-path-stage-1-profile.md)
