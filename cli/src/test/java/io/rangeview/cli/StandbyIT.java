@@ -40,6 +40,9 @@ class StandbyIT {
             CREATE ROLE former WITH PASSWORD = 'former-password' AND LOGIN = true;
             UPDATE visits SET total = total + 2 WHERE id = 1;
             INSERT INTO drafts (id, body) VALUES (1, 'truncated');
+            CREATE TABLE notes (id int PRIMARY KEY, body text);
+            INSERT INTO notes (id, body) VALUES (1, 'retained before the backup') USING TTL 5000;
+            DROP TABLE notes;
             INSERT INTO tickets (id, body) VALUES (1, 'dropped')""";
     private static final String CHANGES = """
             ALTER TABLE stops DROP note;
@@ -77,6 +80,7 @@ class StandbyIT {
             "SELECT * FROM freight.visits",
             "SELECT * FROM freight.drafts",
             "SELECT * FROM freight.tickets",
+            "SELECT * FROM freight.notes",
             "LIST ROLES",
             "DESCRIBE KEYSPACE freight");
 
@@ -296,6 +300,7 @@ class StandbyIT {
         executeScript(session, CHANGES);
         waitUntilApplied(standby);
         primary.runCommand("undrop", "--table", "freight.tickets").assertSuccess();
+        primary.runCommand("undrop", "--table", "freight.notes").assertSuccess();
         waitUntilApplied(standby);
     }
 

@@ -1,5 +1,10 @@
 package io.rangeview.backup.standby;
 
+import io.rangeview.backup.BulkLoad;
+import java.util.stream.Collectors;
+import io.rangeview.schema.StagedTables;
+import java.util.stream.Stream;
+import io.rangeview.schema.Table;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -28,7 +33,10 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Replaces a standby's rows with those of a backup. It records the loaded ranges, from which a new driver continues. */
+/**
+ * Replaces a standby's rows with those of a backup. The first load is a {@link BulkLoad} into staged tables with the primary's ids, which the next
+ * step publishes. Any other goes through the logs, because the tables have rows and views. A new driver skips the finished ranges of both.
+ */
 record BackupLoader(Driver driver, StandbyDriver standby) {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupLoader.class);
     private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -39,7 +47,7 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
                 .listBackupNames()
                 .thenCompose(_ -> driver.readManifest(state.position().backupName()))
                 .thenCompose(
-                        manifest -> startAttempt(state, manifest).thenCompose(started -> loadRanges(started, manifest)))
+                        manifest -> startAttempt(state, manifest).thenCompose(started -> (isBulkLoad() ? loadFiles(manifest) : loadThroughLogs(started, manifest)).thenCompose(_ -> finishLoad(started, manifest.ranges()))))
                 .exceptionallyCompose(failure -> StandbyDriver.isInvalid(failure)
                         ? handleUnusableBackup(failure)
                         : CompletableFuture.failedFuture(failure));
@@ -80,17 +88,27 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
                     manifest.schema(),
                     driver.getMetadata().roles());
         }
-        Schema schema = manifest.schema();
-        return (state.epoch() != 0
-                        ? completedFuture(true)
-                        : verifyBackup(manifest)
-                                .thenCompose(results -> new RestoreDiskGuard(driver).checkSpace(results.values())))
-                .thenCompose(_ -> standby.updateState(
-                        state.startStep(Phase.SEEDING, 0, 0),
-                        schema.withTables(schema.tables().stream()
-                                .filter(table -> !table.isView())
-                                .toList()),
-                        null));
+        boolean isFirstAttempt = state.epoch() == 0;
+        boolean isBulkLoad = isFirstAttempt ? BulkLoad.isApplicable(driver.getMetadata(), manifest.ranges().size()) : isBulkLoad();
+        Schema schema = isBulkLoad ? stageTables(manifest.schema()) : removeViews(manifest.schema());
+        return (isFirstAttempt
+                        ? verifyBackup(manifest).thenCompose(results -> new RestoreDiskGuard(driver).checkSpace(results.values()))
+                        : completedFuture(true))
+                .thenCompose(_ -> standby.updateState(state.startStep(Phase.SEEDING, 0, 0), schema, null));
+    }
+
+    /** The retained tables are staged too. */
+    private Schema stageTables(Schema schema) {
+        String keyspaceName = StagedTables.getKeyspaceName(driver.job().id());
+        List<Table> tables = Stream.concat(schema.tables().stream(), schema.listRetainedTables().stream())
+                .filter(table -> !table.isView())
+                .map(table -> table.withName(keyspaceName, Integer.toString(table.id())))
+                .toList();
+        return new Schema(schema.version(), schema.keyspaces(), tables, schema.nextTableId());
+    }
+
+    private static Schema removeViews(Schema schema) {
+        return schema.withTables(schema.tables().stream().filter(table -> !table.isView()).toList());
     }
 
     private CompletableFuture<Map<Integer, TaskResult>> verifyBackup(Manifest manifest) {
@@ -101,7 +119,24 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
                 .runTasks();
     }
 
-    private CompletableFuture<Boolean> loadRanges(StandbyState started, Manifest manifest) {
+    private CompletableFuture<Boolean> loadFiles(Manifest manifest) {
+        Set<Integer> tableIds = standby.listTableIds();
+        return new BulkLoad(
+                        driver.withSeparateProgress(),
+                        standby.getLocation(),
+                        manifest.ranges().stream().map(image -> new Task.SourceRange(image.selectOrAddTables(tableIds), null)).toList(),
+                        tableIds.stream().collect(Collectors.toMap(id -> id, id -> id)),
+                        driver.getMetadata().schema().version(),
+                        false)
+                .loadRanges();
+    }
+
+    private boolean isBulkLoad() {
+        StandbyState state = requireNonNull(StandbyState.findState(driver.getMetadata().jobs()));
+        return state.stepMicros() == 0 && !StagedTables.listTables(driver.getMetadata().schema(), driver.job().id()).isEmpty() && requireNonNull(state.load()).cause() == null;
+    }
+
+    private CompletableFuture<Boolean> loadThroughLogs(StandbyState started, Manifest manifest) {
         List<RangeImage> images = manifest.ranges();
         Load load = requireNonNull(started.load());
         List<Integer> ranges = IntStream.range(0, images.size())
@@ -128,8 +163,7 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
                                 ? recordLoad(started, new Load(load.cause(), new TreeSet<>(loadedRanges)))
                                 : completedFuture(true))
                         .thenApply(_ -> !end.isDone()))
-                .thenCompose(_ -> end)
-                .thenCompose(_ -> finishLoad(started, images));
+                .thenCompose(_ -> end).thenApply(_ -> true);
     }
 
     /** A failure only makes a new driver repeat those ranges. */
@@ -154,7 +188,7 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
                                 .thenApply(_ -> true));
     }
 
-    /** Gives up a start that has changed nothing yet. Otherwise it turns to a newer backup, if there is one. */
+    /** Gives up a start that has changed nothing yet. Otherwise it turns to a newer backup, unless some ranges have unsealed rows. */
     private CompletableFuture<Boolean> handleUnusableBackup(Throwable failure) {
         StandbyState state =
                 requireNonNull(StandbyState.findState(driver.getMetadata().jobs()));
@@ -170,7 +204,7 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
         }
         return new StepPlanner(driver, state)
                 .findNewestBackupName()
-                .thenCompose(backupName -> state.phase() != Phase.SEEDING
+                .thenCompose(backupName -> state.phase() != Phase.SEEDING || isBulkLoad()
                                 || backupName.equals(state.position().backupName())
                         ? CompletableFuture.failedFuture(failure)
                         : standby.updateState(

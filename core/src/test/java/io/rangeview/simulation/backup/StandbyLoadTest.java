@@ -1,5 +1,9 @@
 package io.rangeview.simulation.backup;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.rangeview.transport.Channel;
 import static io.rangeview.simulation.backup.ArchiveFixtures.LOCATION;
 import static io.rangeview.simulation.backup.BackupFixtures.getFiles;
 import static io.rangeview.simulation.backup.BackupFixtures.getMetadata;
@@ -25,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** The load of a backup into a standby: at its start, after a gap, and after a digest mismatch. */
 class StandbyLoadTest {
     private static final int ROW_COUNT = 40;
+    private static final int LARGE_CELL_BYTES = 100_000;
 
     @Test
     void reloadsRowsThatDifferFromPrimaryAndRefusesReadsMeanwhile() {
@@ -126,8 +131,25 @@ class StandbyLoadTest {
     }
 
     @Test
-    void continuesLoadWithRemainingRangesAfterAllNodesRestart() {
+    void loadsFirstBackupPastLogs() {
         var pair = new StandbyPair(1, 8);
+        pair.primary.writeRows(pair.primary.getMachine(0), ROW_COUNT, 2, LARGE_CELL_BYTES);
+        pair.causeGap(() -> {});
+        ArchiveFixtures.waitUntilArchived(pair.primary);
+        AtomicLong raftBytes = new AtomicLong();
+        pair.standby.getCluster().getNetwork().setObserver((channel, message) -> raftBytes.addAndGet(channel == Channel.RAFT ? message.toBytes().length : 0));
+
+        pair.startStandby();
+
+        pair.assertEqualRows();
+        assertThat(raftBytes.get()).isLessThan((long) ROW_COUNT * LARGE_CELL_BYTES / 2);
+    }
+
+    /** With eight times the primary's ranges, the load goes through the logs. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 32})
+    void continuesLoadWithRemainingRangesAfterAllNodesRestart(int rangeCount) {
+        var pair = new StandbyPair(1, rangeCount);
         MemoryBackupStorage storage = pair.standby.getCluster().getBackupStorage();
         UUID primaryId = getMetadata(pair.primary).identity().clusterId();
         String slowDirectory = RangeImage.getDirectory(primaryId, 3);
