@@ -14,7 +14,8 @@ With two regions, only a restore of hours survived the loss of one, and the rang
 | S3 | No image applies after one of a later attempt, or after the promotion | `StandbyApplier`, `StandbyEpoch` |
 | S4 | Only images change a standby's rows | `ModeGate`, `StandbyTransitions`, `RowCleaner` |
 | S5 | A range applies no client write after its fence entry, apart from the parts of batches prepared before it | `Schema.withMode` makes all plans stale |
-| S6 | Of a promotion after a fence and the lift of that fence, at most one succeeds | `StandbyFiles` |
+| S6 | Of the promotions at one location and a lift of its fence, at most one succeeds | `StandbyFiles` |
+| S7 | No read is served from the start of a backup's load until the step after it has ended | `StandbyState.findReadRefusal` |
 
 S4 includes expiry and sweeps, because an image omits its unchanged large cells, and so needs them to be stored.
 
@@ -35,8 +36,19 @@ Only the chosen ones were built, so the others have reasons and no numbers.
 | The next series | Its digests at the standby's cursors must equal the standby's. That also finds gaps | Comparing times, which depends on clocks |
 | A gap | Each entry replaces an interval of keys with the backup's rows, so the first load and a gap are one mechanism | Only the backup's new layers would be cheaper, but they lack a row that was written and deleted since the previous backup |
 | A failover | Two more steps: the cut's later entries, and then its unfinished deletes as ordinary pending deletes | Stepping back to a time without a batch in flight, which may not exist under load |
+| A digest mismatch | Repeat the step once, and then reload the newest backup. One drifted replica or a recovered range's last step needs no reload | Stopping for good, as at first, also blocked every promotion |
+| The first load | `BulkLoad` into staged tables with the primary's ids, as in a restore. A new driver skips the sealed ranges | The logs, which remain for a reload, and for over four times the primary's ranges |
+| A catch-up | Steps of five minutes of the archive | One step merges more versions, but a failed driver repeats all of it |
+| Pacing | None for steps, apart from the store's stalls. They replace the primary's writes | The maintenance budget falls to its minimum beside clients' reads |
+| Finding new segments | A lookup by name prefix for each, from the round's last segment back to the cursor | A listing, three or four times a round, of a directory that gains at least 8,640 files a day: about 35 S3 requests for each range and round. Naming the segments in the round's file would need a primary of version 8 |
 
-A lift and a promotion that race can both fail. The promotion's owner file then stays, and the operator promotes with `--accept-data-loss` or starts a new location.
+**The first race of a lift and a promotion was wrong.** The promotion wrote its owner file, and then looked for a lift. If the lift had just succeeded, the promotion failed, and its file locked the running
+primary out of its archive for good. Deleting that file is unsafe beside a second request of the same standby. So each request now writes a claim of its own, and only the winner writes the owner file.
+
+## A promotion during a reload
+
+The rows are then of no single time, and there is no second copy to return to, so the promotion waits. The verification before a reload changes nothing, so a promotion cancels it.
+Loading only the rows that differ would not bound the wait: an hour's gap at 150,000 writes/s changes up to a quarter of 2 billion rows. Only a second set of tables would, at twice the disk space.
 
 **Wrong guess.** An entry first stopped early by the size of its view deltas. That size is capped for each batch of entries, so replicas would have stopped at different rows. Only the `ApplyBudget` counts now.
 

@@ -1,13 +1,9 @@
 package io.rangeview.backup.standby;
 
-import io.rangeview.backup.BulkLoad;
-import java.util.stream.Collectors;
-import io.rangeview.schema.StagedTables;
-import java.util.stream.Stream;
-import io.rangeview.schema.Table;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rangeview.backup.BulkLoad;
 import io.rangeview.backup.Driver;
 import io.rangeview.backup.RangeTasks;
 import io.rangeview.backup.RestoreDiskGuard;
@@ -21,6 +17,8 @@ import io.rangeview.cluster.job.StandbyState.Load;
 import io.rangeview.cluster.job.StandbyState.Phase;
 import io.rangeview.cluster.job.StandbyState.Position;
 import io.rangeview.schema.Schema;
+import io.rangeview.schema.StagedTables;
+import io.rangeview.schema.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +27,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +46,10 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
         return new StepPlanner(driver, state)
                 .listBackupNames()
                 .thenCompose(_ -> driver.readManifest(state.position().backupName()))
-                .thenCompose(
-                        manifest -> startAttempt(state, manifest).thenCompose(started -> (isBulkLoad() ? loadFiles(manifest) : loadThroughLogs(started, manifest)).thenCompose(_ -> finishLoad(started, manifest.ranges()))))
+                .thenCompose(manifest -> startAttempt(state, manifest)
+                        .thenCompose(
+                                started -> (isBulkLoad() ? loadFiles(manifest) : loadThroughLogs(started, manifest))
+                                        .thenCompose(_ -> finishLoad(started, manifest.ranges()))))
                 .exceptionallyCompose(failure -> StandbyDriver.isInvalid(failure)
                         ? handleUnusableBackup(failure)
                         : CompletableFuture.failedFuture(failure));
@@ -89,10 +91,13 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
                     driver.getMetadata().roles());
         }
         boolean isFirstAttempt = state.epoch() == 0;
-        boolean isBulkLoad = isFirstAttempt ? BulkLoad.isApplicable(driver.getMetadata(), manifest.ranges().size()) : isBulkLoad();
+        boolean isBulkLoad = isFirstAttempt
+                ? BulkLoad.isApplicable(driver.getMetadata(), manifest.ranges().size())
+                : isBulkLoad();
         Schema schema = isBulkLoad ? stageTables(manifest.schema()) : removeViews(manifest.schema());
         return (isFirstAttempt
-                        ? verifyBackup(manifest).thenCompose(results -> new RestoreDiskGuard(driver).checkSpace(results.values()))
+                        ? verifyBackup(manifest)
+                                .thenCompose(results -> new RestoreDiskGuard(driver).checkSpace(results.values()))
                         : completedFuture(true))
                 .thenCompose(_ -> standby.updateState(state.startStep(Phase.SEEDING, 0, 0), schema, null));
     }
@@ -108,7 +113,8 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
     }
 
     private static Schema removeViews(Schema schema) {
-        return schema.withTables(schema.tables().stream().filter(table -> !table.isView()).toList());
+        return schema.withTables(
+                schema.tables().stream().filter(table -> !table.isView()).toList());
     }
 
     private CompletableFuture<Map<Integer, TaskResult>> verifyBackup(Manifest manifest) {
@@ -124,7 +130,9 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
         return new BulkLoad(
                         driver.withSeparateProgress(),
                         standby.getLocation(),
-                        manifest.ranges().stream().map(image -> new Task.SourceRange(image.selectOrAddTables(tableIds), null)).toList(),
+                        manifest.ranges().stream()
+                                .map(image -> new Task.SourceRange(image.selectOrAddTables(tableIds), null))
+                                .toList(),
                         tableIds.stream().collect(Collectors.toMap(id -> id, id -> id)),
                         driver.getMetadata().schema().version(),
                         false)
@@ -132,8 +140,13 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
     }
 
     private boolean isBulkLoad() {
-        StandbyState state = requireNonNull(StandbyState.findState(driver.getMetadata().jobs()));
-        return state.stepMicros() == 0 && !StagedTables.listTables(driver.getMetadata().schema(), driver.job().id()).isEmpty() && requireNonNull(state.load()).cause() == null;
+        StandbyState state =
+                requireNonNull(StandbyState.findState(driver.getMetadata().jobs()));
+        return state.stepMicros() == 0
+                && !StagedTables.listTables(
+                                driver.getMetadata().schema(), driver.job().id())
+                        .isEmpty()
+                && requireNonNull(state.load()).cause() == null;
     }
 
     private CompletableFuture<Boolean> loadThroughLogs(StandbyState started, Manifest manifest) {
@@ -163,7 +176,8 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
                                 ? recordLoad(started, new Load(load.cause(), new TreeSet<>(loadedRanges)))
                                 : completedFuture(true))
                         .thenApply(_ -> !end.isDone()))
-                .thenCompose(_ -> end).thenApply(_ -> true);
+                .thenCompose(_ -> end)
+                .thenApply(_ -> true);
     }
 
     /** A failure only makes a new driver repeat those ranges. */
@@ -204,7 +218,8 @@ record BackupLoader(Driver driver, StandbyDriver standby) {
         }
         return new StepPlanner(driver, state)
                 .findNewestBackupName()
-                .thenCompose(backupName -> state.phase() != Phase.SEEDING || isBulkLoad()
+                .thenCompose(backupName -> state.phase() != Phase.SEEDING
+                                || isBulkLoad()
                                 || backupName.equals(state.position().backupName())
                         ? CompletableFuture.failedFuture(failure)
                         : standby.updateState(

@@ -68,19 +68,28 @@ public final class StandbyWorker implements JobWorker {
     private static void startSteps(Driver driver) {
         var standby = new StandbySteps(driver);
         Steps steps = driver.steps();
-        var _ = steps.repeatStep(() -> steps.awaitResult(standby.runStep())
-                .exceptionallyCompose(failure -> recordProblem(driver, failure))
-                .thenCompose(
-                        hasAdvanced -> hasAdvanced ? completedFuture(true) : steps.awaitDelay(POLL_INTERVAL_NANOS)));
+        var _ = steps.repeatStep(() -> {
+            boolean wasPromoting =
+                    isPromoting(StandbyState.findState(driver.getMetadata().jobs()));
+            return steps.awaitResult(standby.runStep())
+                    .exceptionallyCompose(failure -> recordProblem(driver, failure, wasPromoting))
+                    .thenCompose(
+                            hasAdvanced -> hasAdvanced ? completedFuture(true) : steps.awaitDelay(POLL_INTERVAL_NANOS));
+        });
     }
 
-    /** An unavailable node or a concurrent change needs no operator, and shows as lag. */
-    private static CompletableFuture<Boolean> recordProblem(Driver driver, Throwable failure) {
+    private static boolean isPromoting(@Nullable StandbyState state) {
+        return state != null && state.promotion() != null;
+    }
+
+    /** An unavailable node or a concurrent change needs no operator, and shows as lag. A promotion may not need the file at which an earlier step has failed. */
+    private static CompletableFuture<Boolean> recordProblem(Driver driver, Throwable failure, boolean wasPromoting) {
         BackupException cause = BackupException.fromFailure(failure);
         StandbyState state = StandbyState.findState(driver.getMetadata().jobs());
         if (driver.steps().isCancelled()
                 || cause.getKind() == BackupException.Kind.UNAVAILABLE
                 || state == null
+                || isPromoting(state) != wasPromoting
                 || Objects.equals(state.problem(), cause.getMessage())) {
             return completedFuture(false);
         }

@@ -9,7 +9,8 @@
  *   <li>Every later cut contains those prefixes, so nothing is undone ({@code StepPlanner}).
  *   <li>No image applies after one of a later attempt, or after the promotion ({@code StandbyApplier}).
  *   <li>Only images change a standby's rows: no client ({@code ModeGate}), and no expiry or purge ({@code RowCleaner}).
- *   <li>Of a promotion after a fence and the lift of that fence, at most one succeeds ({@code StandbyFiles}).
+ *   <li>Of the promotions at one location and a lift of its fence, at most one succeeds ({@code StandbyFiles}).
+ *   <li>No read is served from the start of a backup's load ({@code BackupLoader}) until the step after it has ended ({@code StandbyState}).
  * </ol>
  */
 @NullMarked

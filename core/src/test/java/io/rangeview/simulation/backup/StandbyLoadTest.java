@@ -1,9 +1,5 @@
 package io.rangeview.simulation.backup;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.rangeview.transport.Channel;
 import static io.rangeview.simulation.backup.ArchiveFixtures.LOCATION;
 import static io.rangeview.simulation.backup.BackupFixtures.getFiles;
 import static io.rangeview.simulation.backup.BackupFixtures.getMetadata;
@@ -19,12 +15,16 @@ import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.MemoryBackupStorage;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.testing.ExpectedFailure;
+import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The load of a backup into a standby: at its start, after a gap, and after a digest mismatch. */
 class StandbyLoadTest {
@@ -108,10 +108,12 @@ class StandbyLoadTest {
         pair.standby.getCluster().getBackupStorage().setLatencyOfDirectory("data", Duration.ofMinutes(10));
         causeGap(pair, 2);
         ArchiveFixtures.waitUntilArchived(pair.primary);
-        pair.runFor(Duration.ofSeconds(30));
+        pair.runFor(Duration.ofSeconds(10));
 
-        pair.promoteStandby(true);
+        pair.runRequest(pair.standby, control -> control.requestPromotion(true, 1));
+        pair.runFor(Duration.ofSeconds(10));
 
+        assertThat(pair.getState().phase()).isEqualTo(Phase.PROMOTED);
         assertThat(BackupFixtures.describeRows(pair.standby, "shipments")).isEqualTo(expectedRows);
     }
 
@@ -137,7 +139,11 @@ class StandbyLoadTest {
         pair.causeGap(() -> {});
         ArchiveFixtures.waitUntilArchived(pair.primary);
         AtomicLong raftBytes = new AtomicLong();
-        pair.standby.getCluster().getNetwork().setObserver((channel, message) -> raftBytes.addAndGet(channel == Channel.RAFT ? message.toBytes().length : 0));
+        pair.standby
+                .getCluster()
+                .getNetwork()
+                .setObserver((channel, message) ->
+                        raftBytes.addAndGet(channel == Channel.RAFT ? message.toBytes().length : 0));
 
         pair.startStandby();
 

@@ -283,6 +283,31 @@ class StandbyTest {
         assertThat(describeRows(pair.standby, "shipments")).isEqualTo(describeRows(pair.primary, "shipments"));
     }
 
+    /** The delays put the request into each part of a step that fails at the file. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400, 800, 1200, 1600, 2000})
+    void failsOverBeforeDamagedFileWithoutReportingProblem(int delayMillis) {
+        var pair = new StandbyPair(1, 4);
+        pair.startStandby();
+        List<String> expectedRows = describeRows(pair.standby, "shipments");
+        Map<String, byte[]> files = getFiles(pair.primary);
+        Set<String> oldNames = Set.copyOf(files.keySet());
+        pair.primary.writeRows(pair.primary.getMachine(0), PARTITION_COUNT, 2, 10);
+        ArchiveFixtures.waitUntilArchived(pair.primary);
+        files.keySet().stream()
+                .filter(name -> name.endsWith(".changes") && !oldNames.contains(name))
+                .forEach(name -> files.get(name)[20] ^= 1);
+        pair.standby.getCluster().getBackupStorage().setLatency(Duration.ofMillis(50));
+        pair.waitUntil(() -> pair.getState().problem() != null);
+        pair.runFor(Duration.ofMillis(delayMillis));
+        pair.setTickAction(() ->
+                assertThat(pair.getState()).matches(state -> state.promotion() == null || state.problem() == null));
+
+        pair.promoteStandby(true);
+
+        assertThat(describeRows(pair.standby, "shipments")).isEqualTo(expectedRows);
+    }
+
     /** Returns the time of the first part of the last batch whose parts have three different times. */
     private static long findTimeWithinBatch(ShipmentCluster primary) {
         Map<Long, SortedSet<Long>> partMicrosByBatch = new TreeMap<>();
