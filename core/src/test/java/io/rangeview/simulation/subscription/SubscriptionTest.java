@@ -292,6 +292,27 @@ class SubscriptionTest {
     }
 
     @Test
+    void resetOfOneBucketSendsAllBuckets() {
+        createView(ViewKind.BUCKETS);
+        IntStream.range(0, 30).forEach(id -> writeRows(id, List.of(createInsert(0, 1, 1))));
+        Subscriber subscriber = new Subscriber(100);
+        followToEnd(subscriber);
+
+        for (int bucket = 0; bucket < subscriber.cursor.positions().size(); bucket++) {
+            List<WatchPosition> positions = new ArrayList<>(subscriber.cursor.positions());
+            WatchPosition position = positions.get(bucket);
+            positions.set(bucket, new WatchPosition(position.nodeId(), position.watchId() + 1, 0, 0, null));
+            subscriber.cursor = new SubscriptionCursor(subscriber.cursor.selectionHash(), true, positions);
+
+            PartitionChanges changes = runQuery(subscriber);
+
+            assertThat(changes.isReset()).isTrue();
+            assertThat(changes.upsertedRows()).hasSize(30);
+            subscriber.applyChanges(changes);
+        }
+    }
+
+    @Test
     void refusesDamagedCursorsAndAnEndWithinAScan() {
         WatchPosition position = new WatchPosition(1, 2, 3, 4, new byte[] {5});
         byte[] text = Values.encodeText(new SubscriptionCursor(6, false, List.of(position)).formatText());

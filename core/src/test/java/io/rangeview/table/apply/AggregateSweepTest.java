@@ -4,6 +4,7 @@ import static io.rangeview.table.apply.TestRange.KEYSPACE;
 import static io.rangeview.table.apply.TestRange.NOW_MICROS;
 import static io.rangeview.table.apply.TestRange.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
@@ -15,6 +16,7 @@ import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
 import io.rangeview.schema.Schema;
 import io.rangeview.schema.Table;
+import io.rangeview.schema.Values;
 import io.rangeview.schema.ViewAggregate;
 import io.rangeview.schema.ViewDefinition;
 import io.rangeview.storage.Family;
@@ -22,6 +24,7 @@ import io.rangeview.table.command.Command;
 import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.read.GroupReader;
+import io.rangeview.table.row.UnprovenExpiryException;
 import io.rangeview.table.state.RangeState;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +99,25 @@ class AggregateSweepTest {
         assertThat(batch.record().entries().getFirst().rowChanges()).hasSize(1);
     }
 
+    @Test
+    void serialReadRefusesAnExpiryThatARenewalMayPrecede() {
+        sweptRange.apply(encodeSchema(2, TestRange.TABLE, VIEW));
+        var depot = new RowOperation.Assignment(TestRange.DEPOT, Values.encodeText("oslo"));
+        sweptRange.write(
+                WriteTimestamp.NONE,
+                new RowOperation.Upsert(List.of(Values.encodeInt(1)), false, List.of(depot), List.of(), 10));
+        long expirySeconds = NOW_MICROS / 1_000_000 + 10;
+        ReadRequest request = createRead().withNowSeconds(expirySeconds);
+
+        assertThat(GroupReader.readGroups(
+                                sweptRange.viewStore, VIEW, request.withProvenSeconds(expirySeconds), List.of())
+                        .rowCount())
+                .isZero();
+        assertThatThrownBy(() -> GroupReader.readGroups(
+                        sweptRange.viewStore, VIEW, request.withProvenSeconds(expirySeconds - 1), List.of()))
+                .isInstanceOf(UnprovenExpiryException.class);
+    }
+
     private void insertRows(int depotCount) {
         for (int firstStop = 0; firstStop < ROW_COUNT; firstStop += 500) {
             RowOperation[] inserts = IntStream.range(firstStop, firstStop + 500)
@@ -134,12 +156,15 @@ class AggregateSweepTest {
     }
 
     private static ReadResult readView(TestRange range) {
+        return GroupReader.readGroups(range.viewStore, VIEW, createRead(), List.of());
+    }
+
+    private static ReadRequest createRead() {
         List<ReadRequest.Selector> selectors = VIEW.getColumns().stream()
                 .map(column -> new ReadRequest.Selector(column.id(), false))
                 .toList();
-        var request = new ReadRequest(
+        return new ReadRequest(
                 VIEW_ID, 0, RowKeys.getKeyRange(VIEW_ID, KEYSPACE.layout(), 0), false, selectors, ROW_COUNT, true);
-        return GroupReader.readGroups(range.viewStore, VIEW, request, List.of());
     }
 
     private static Map<String, String> dumpPartialRows(TestRange range) {
