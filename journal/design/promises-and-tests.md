@@ -27,6 +27,7 @@
 | [`undrop`](../../docs/backup.md#undoing-a-truncate-or-drop) brings back every acknowledged row of a retained table, also after moves and lost disks | `UndropTest`, `BackupIT` |
 | A view that references large cells returns whole versions of rows, none older than its own | Simulation; `ReferenceViewTest`, `ViewEqualityTest` |
 | A page of an [aggregate view](../../docs/cql.md#aggregate-views) counts each base row once, and P2 to P5 hold for its totals (I21) | Simulation (`totals`); `AggregateModelTest`, `AggregateViewMaintenanceTest`, `ViewEqualityTest`, `bench --totals` |
+| At each `end`, a [subscriber's](../../docs/changes.md#subscriptions) copy equals a read, and only a fault resets it (I22) | Simulation (`subscriptions`); `SubscriptionTest`, `ViewEqualityTest`, `SubscriptionIT`, `SubscriptionAccessIT`, `bench --subscriptions` |
 | An export imports back to equal values | `TransferIT`, `RowSourceTest` |
 | A node's own retries apply a write at most once (I1) | Simulation; `BatchApplierTest` |
 | Conditional writes are linearizable, and a node's retry gets the first outcome. If that was a failure with over 8 KiB of rows, it gets `Unavailable` | Simulation (`ledger`); `ConditionTest`, `DriftedLeaderTest` |

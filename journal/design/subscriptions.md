@@ -41,7 +41,18 @@ Each bucket has a watch and a position of its own, as it has a snapshot of its o
 | Keep only the partition's next expiry, and scan then | A large partition is scanned every second |
 | **Record the next change of each row that a query reads, hidden rows included** | Chosen. It covers rows, cells, elements, starts, key versions and partial rows alike. At that second the key counts as changed |
 
-A watch keeps the earliest expiries that fit a quarter of its account, and resets its subscribers at the first one that it has dropped. A scan that refills the list would avoid that reset.
+A watch keeps the earliest expiries that fit a quarter of its account, and only four once that is half full. At the first second that it has dropped:
+
+| Option | Result |
+| --- | --- |
+| Reset the subscribers | The first version. Each expiry of more rows than fit sent the whole partition again, without a fault |
+| Each subscriber scans for the rows that have expired since its cursor | The partition's size for each subscriber |
+| **The queries advance one search, whose state is in the watch** | Chosen. A step reads 50,000 records, numbers the due keys and keeps the earliest later ones. No query ends meanwhile |
+
+Numbering all due keys at once would displace the changes that subscribers still need, and hold the lock that writes take. So a query numbers only as many as it can send, and the fastest subscriber sets the pace.
+For the same reason, a half-full account keeps only the changes that a query has needed in the last 2 to 4 s, instead of 30 s.
+
+A scan step that meets only hidden rows has no row to carry its cursor. Repeating it within the query lost all progress at the timeout. It now also sends the next stored key, usually as a delete.
 
 Totals are those of the replica's proven second. A `SERIAL` query reads the current second, so the next plain one went back in time, and the first version reset its subscriber: 3 times in 10 simulated seconds.
 The first guess, that the gate's proven second falls, did not explain those. But a read of totals is refused if an expiry follows the proven second, so the cursor now holds that second, and the watch keeps the highest one.
@@ -55,6 +66,17 @@ The first guess, that the gate's proven second falls, did not explain those. But
 | **Decode the stored key** | Chosen. It gives one canonical value among those that compare equal |
 
 An upsert has the same canonical key, so that a client's map finds it. Only a decimal visibly changes, so such a key column also has `new_X`.
+Where equal values are different base partitions, as `1.0` and `1.00` are, the stored key ends with the base partition key. `key_X` then has those exact bytes.
+
+## Referenced values
+
+The coordinator resolves them by their hashes, as for a read, and the base replicas also search their recently replaced values. If one is gone:
+
+| Option | Result |
+| --- | --- |
+| Always repeat the query until the view has the write | A value that changes faster than the view follows is never sent |
+| Always take the current base row | Under a new key, the row may stay in the copy for good, because a catch-up need not write that key |
+| **Take the current row or its absence if the key is the same, and otherwise repeat** | Chosen. The watch lists that key again when the write arrives |
 
 ## Waiting
 
@@ -63,6 +85,9 @@ An upsert has the same canonical key, so that a client's map finds it. Only a de
 | A request that waits on the replica | It holds a permit for a second, counts as a slow call, and is repeated on other replicas |
 | The replica notifies coordinators | Registrations on each replica, which a lost message or a restart makes wrong |
 | **Each coordinator asks each node every 20 ms about all its waiting queries** | Chosen. It adds up to 20 ms, and a lost answer only delays a query until its 1 s ends |
+
+The first version waited inside the statement. It then held a place in its connection's read window, in the limits on requests in flight, and in a low-priority role's pacer. Now the plan returns a deferred result,
+the connection releases all of those for a reservation in one memory account, and the statement starts again after the wait. So it is also authorized again, and its result passes the read window. The price is a second plan execution.
 
 ## Measurements
 
@@ -73,7 +98,10 @@ One run, on cores that other processes shared at a load average of 30 to 50, so 
 | 5,000 subscriptions to as many partitions, beside 1,000 writes/s for 50 s | 314,029 queries without an error or a second reset, and all copies equal to the table. 20 of 50,000 writes were not acknowledged, for a cause that the client did not record. From an acknowledgement to its subscriber in the second half: p50 12 ms, p99 23 ms |
 | A partition of 200,000 rows, scanned while 3,000 writes change it | One reset, 202,233 upserts, and a copy equal to a `SERIAL` read |
 
-## Refused
+On three nodes of 1 GiB, whose watches hold about 58,000 expiries each, 290,000 of a partition's 300,000 rows expired within two seconds. There was no reset or error. The totals were final after 1 s,
+and the Python client's copy after 8 s. It got 544,553 deletes, because the cleanup lists most keys a second time.
 
-- A value that a view only references. The coordinator resolves it from the base row, which can be newer than the snapshot and have another key.
-- A view whose keys end with the base partition key, because two of its rows can have equal canonical keys.
+## Inserted defects
+
+Of 34 defects that were inserted one at a time, 19 in subscriptions and 15 in totals, the tests that were run against each caught 32. They missed a read of totals that ignores an unproven expiry, and a reset of only one bucket. Each now has a test that fails with it.
+Two seeds of the simulation's workload `subscriptions` caught missing deletes and skipped changes. They did not catch ignored expiries, whose cleanup comes within the checker's tolerance; `SubscriptionTest` does. `bench --subscriptions` reported the missing deletes.

@@ -43,6 +43,9 @@ The nodes' logs had no error or exception.
 - A range delete of 399 of the rows with 32 sums got `WriteTimeout` after 1.8 s. A `SERIAL` read of the view then had 354 groups where the table had 201 rows. The manual allows that: views follow a large delete's steps.
 - Four reads that began just after `CREATE MATERIALIZED VIEW`, beside a backup, were `Unavailable` after 1.8 s. Their messages were not recorded, and a repetition without the backup had none.
 
+Since then, such a group's key has no trailing zeros in its fraction, and the manual says that an earlier oversized value *can* make its current group unreadable. The error still names no row, because a partial row
+only counts them. Refusing the move would make a write depend on a stored value, and a logged batch's part cannot be refused. The large delete and the reads during a build behave as documented, and are unchanged.
+
 ## Mistakes of the trial
 
 The first drift run damaged no view row, because the chosen node held none, and the first comparison of exports mistook `"0x"` for a wrong zero-length value. Both were corrected and run again.

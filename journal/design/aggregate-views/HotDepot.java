@@ -49,7 +49,7 @@ public class HotDepot {
                 ThreadLocalRandom.current().nextLong(rowCount));
 
         System.out.printf("load %.0f/s; ", sendWrites(id -> insert.bind(id, (int) (id % STATUS_COUNT)), rowCount, 3600, 0));
-        sendWrites(move, Long.MAX_VALUE, phaseSeconds / 2, 0);
+        sendWrites(move, Long.MAX_VALUE, phaseSeconds, 0);
         double plainRate = sendWrites(move, Long.MAX_VALUE, phaseSeconds, 0);
         long startNanos = System.nanoTime();
         session.execute("CREATE MATERIALIZED VIEW hot.totals AS SELECT count(*) AS parcels, sum(weight) AS grams FROM hot.shipments"
@@ -57,12 +57,17 @@ public class HotDepot {
         PreparedStatement select = prepare("SELECT parcels, grams FROM hot.totals WHERE depot = 0");
         waitUntilReadable(select);
         System.out.printf("build %.1f s; ", (System.nanoTime() - startNanos) / 1e9);
+        sendWrites(move, Long.MAX_VALUE, phaseSeconds, 0);
         measureReads(select, move, plainRate / 4, ConsistencyLevel.ONE, null);
         double rate = sendWrites(move, Long.MAX_VALUE, phaseSeconds, 0);
         System.out.printf("peak %.0f/s without the view, %.0f/s with it%n", plainRate, rate);
         Thread.sleep(3000);
         measureReads(select, move, rate / 2, ConsistencyLevel.ONE, "ONE");
         measureReads(select, move, rate / 2, ConsistencyLevel.SERIAL, "SERIAL");
+        // The first peak was measured earlier, and so on less compiled code.
+        session.execute("DROP MATERIALIZED VIEW hot.totals");
+        sendWrites(move, Long.MAX_VALUE, 2, 0);
+        System.out.printf("peak %.0f/s after dropping it%n", sendWrites(move, Long.MAX_VALUE, phaseSeconds, 0));
         System.exit(0);
     }
 
