@@ -110,3 +110,18 @@ That saves a third, not the fifth measured above, which had left out the two sma
 A direct seal would cost almost a sync, so it is written only after 20 ms without a frame. A process that is killed within that time leaves its last frame unsealed, as a busy one always did.
 What remains is three requests to the disk: the data, the inode, whose time ext4 without a journal writes at each sync, and the flush of the disk's cache.
 Three nodes with this writer were killed together under load, and release 0.5.0 restarted on their logs with an exact final check (one run).
+
+## Reading the log after direct writes
+
+Direct writes leave nothing in the page cache. So a follower that had fallen behind, and a replica that replayed its log, waited for the disk once for each record, and a leader reads for lagging followers on one thread.
+A read now first asks the kernel for all its records in a segment, and for gaps of up to 64 KiB between them, which belong to groups that mostly lag too.
+
+One run each on a busy disk, with 350,000 entries of 350 bytes in records of one entry, and a cold page cache:
+
+| Groups read, of all | Record by record | With the prefetch | From the page cache |
+| --- | --- | --- | --- |
+| 21 of 64 | 2,884 ms; 125 MB | 1,173 ms; 123 MB | 350 ms |
+| 1 of 64 | 2,064 ms; 80 MB | 224 ms; 97 MB | 40 ms |
+| 5 of 340 | 934 ms; 25 MB | 258 ms; 57 MB | 23 to 57 ms |
+
+Reading the gaps into a buffer needs no system-specific call, but would copy the whole log once for each group, and was not built.

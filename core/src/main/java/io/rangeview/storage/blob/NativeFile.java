@@ -80,7 +80,7 @@ public final class NativeFile implements AutoCloseable {
     }
 
     /** Starts to read a part of the file into the page cache. */
-    void prefetch(long offset, long length) {
+    public void prefetch(long offset, long length) {
         use(descriptor -> (int) FADVISE.invokeExact(descriptor, offset, length, POSIX_FADV_WILLNEED));
     }
 

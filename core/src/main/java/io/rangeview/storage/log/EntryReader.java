@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * afterwards that the segment was not trimmed, and perhaps recycled, meanwhile.
  */
 final class EntryReader {
+    /** Direct writes leave nothing in the page cache, and the kernel's readahead does not follow the scattered records of one group. */
+    private static final int MIN_PREFETCHED_RECORD_COUNT = 4;
+
     private final Object monitor;
     private final LogState state;
     private final LogBuffer buffer;
@@ -38,7 +41,12 @@ final class EntryReader {
         }
         List<Entry> entries = new ArrayList<>();
         long payloadBytes = 0;
-        for (Span span : spans) {
+        int prefetchedCount = 0;
+        for (int spanIndex = 0; spanIndex < spans.size(); spanIndex++) {
+            Span span = spans.get(spanIndex);
+            if (spanIndex == prefetchedCount) {
+                prefetchedCount = prefetchSegment(spans, spanIndex);
+            }
             LogRecord.Append record = readRecord(groupId, span);
             if (record == null) {
                 return List.of();
@@ -52,6 +60,19 @@ final class EntryReader {
             }
         }
         return entries;
+    }
+
+    /** Starts to read the spans from {@code firstIndex} on that are in one segment, and returns the index after them. */
+    private int prefetchSegment(List<Span> spans, int firstIndex) {
+        long sequence = spans.get(firstIndex).location().sequence();
+        List<RecordLocation> locations = spans.subList(firstIndex, spans.size()).stream()
+                .map(Span::location)
+                .takeWhile(location -> location.sequence() == sequence)
+                .toList();
+        if (locations.size() >= MIN_PREFETCHED_RECORD_COUNT) {
+            files.prefetchRecords(locations);
+        }
+        return firstIndex + locations.size();
     }
 
     /** Returns the record that holds {@code span}, or null if its segment has been trimmed since. */

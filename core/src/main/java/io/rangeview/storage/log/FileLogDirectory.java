@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.storage.Directories;
+import io.rangeview.storage.StorageException;
+import io.rangeview.storage.blob.NativeFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +75,15 @@ final class FileLogDirectory implements LogDirectory {
         } catch (IOException exception) {
             channel.close();
             throw exception;
+        }
+    }
+
+    @Override
+    public void prefetchExtents(String name, List<Extent> extents) {
+        try (NativeFile file = new NativeFile(directory.resolve(name), new Semaphore(1))) {
+            extents.forEach(extent -> file.prefetch(extent.offset(), extent.length()));
+        } catch (StorageException _) {
+            // The segment may have been trimmed, or may not have its name yet.
         }
     }
 

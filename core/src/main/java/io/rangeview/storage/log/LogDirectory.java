@@ -26,4 +26,10 @@ public interface LogDirectory {
 
     /** Makes earlier creations, renames and deletions durable. */
     void syncNames() throws IOException;
+
+    /** A part of a file. */
+    record Extent(long offset, long length) {}
+
+    /** Starts to read {@code extents} of a file into the page cache. It ignores any failure, which the reads report. */
+    default void prefetchExtents(String name, List<Extent> extents) {}
 }

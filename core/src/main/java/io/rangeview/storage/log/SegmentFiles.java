@@ -4,7 +4,9 @@ import io.rangeview.codec.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,7 +17,7 @@ import java.util.regex.Pattern;
 
 /**
  * The files of a log: {@code N.segment} for consecutive sequences N, {@code N.spare} for reuse, and a {@link
- * SyncCountFile}. Only the writer changes them; any thread may call {@link #readRecord} and {@link #getDiskBytes}.
+ * SyncCountFile}. Only the writer changes them; any thread may call {@link #readRecord}, {@link #prefetchRecords} and {@link #getDiskBytes}.
  *
  * <p>Overwriting allocated blocks spares fdatasync a file system journal commit. So trimmed segments are recycled, and a
  * new file grows in steps of zeros. A file is renamed to a segment only after its first frame is durable.
@@ -23,6 +25,12 @@ import java.util.regex.Pattern;
 final class SegmentFiles implements Closeable {
     private static final Pattern NAME_PATTERN = Pattern.compile("(\\d{12})\\.(segment|spare)");
     private static final int MAX_GROWTH_STEP_BYTES = 512 << 10;
+
+    /** The records between those of one group belong to groups that mostly lag too, and one request for all costs less than one for each. */
+    private static final int MAX_PREFETCHED_GAP_BYTES = 64 << 10;
+
+    /** The kernel shortens a request to the larger of the device's readahead and its largest transfer, which is mostly above this. */
+    private static final int PREFETCH_EXTENT_BYTES = 256 << 10;
 
     /** An open file. {@code name} and {@code size} belong to the writer. */
     private static final class Segment {
@@ -174,6 +182,25 @@ final class SegmentFiles implements Closeable {
         byte[] bytes = new byte[location.length()];
         segment.file.read(location.offset(), bytes, bytes.length);
         return bytes;
+    }
+
+    /** Starts to read records of one segment, whose offsets ascend. */
+    void prefetchRecords(List<RecordLocation> locations) {
+        List<LogDirectory.Extent> extents = new ArrayList<>();
+        long startOffset = locations.getFirst().offset();
+        long endOffset = startOffset;
+        for (RecordLocation location : locations) {
+            if (location.offset() - endOffset > MAX_PREFETCHED_GAP_BYTES) {
+                extents.add(new LogDirectory.Extent(startOffset, endOffset - startOffset));
+                startOffset = location.offset();
+            } else if (location.offset() - startOffset >= PREFETCH_EXTENT_BYTES) {
+                extents.add(new LogDirectory.Extent(startOffset, location.offset() - startOffset));
+                startOffset = location.offset();
+            }
+            endOffset = (long) location.offset() + location.length();
+        }
+        extents.add(new LogDirectory.Extent(startOffset, endOffset - startOffset));
+        directory.prefetchExtents(formatName(locations.getFirst().sequence(), "segment"), extents);
     }
 
     long getDiskBytes() {
