@@ -54,14 +54,30 @@ Loading only the rows that differ would not bound the wait: an hour's gap at 150
 
 ## Measurements
 
-One run: two clusters of three `1500m` nodes, with 8 and 16 ranges, each on six cores of a busy machine. `bench --profile small --key-distribution uniform --totals` loaded
-100,000 rows, and then wrote 8,000 a second for 40 s. The lag was 5 to 14 s, and once 20 s, while the rows were loaded. After the load, `fence` took 4.9 s and `standby promote` 1.4 s.
-The exports of the table and its three views were equal in both clusters.
+Each figure is one run. Each cluster had three nodes with one exclusive core each and cold JVMs, the primary 16 ranges and the standby 32, at a directory on the same disk.
+The load was `bench --profile small --key-distribution uniform --rate max`, with its reads on the primary only. 4 GB of disk ended each load within a minute, so these are no sustained rates.
 
-## Not built
+| Question | Result |
+| --- | --- |
+| Following the primary's peak of 10,000 to 19,000 writes/s, on 150,000 rows | A lag of 7 to 17 s. The standby used 61 CPU seconds while the primary used 121 |
+| The same on 300,000 rows, mostly their inserts, before steps were unpaced and sorted in memory | A lag of 10 to 16 s, and 69 against 136 CPU seconds. So those two changes show no gain here; they are for a standby that serves reads, which was not measured |
+| A catch-up on 46 s of the peak: 300,000 inserts and 240,000 updates of them | 21 s including the promotion, with 58 against 130 CPU seconds. So an hour's outage at the peak would take about 50 minutes while that load goes on, and less where a step merges more versions |
+| That catch-up's profile | JIT compilation 33%, views 14%, garbage collection 11%, apply 11%. Reading, checking and sorting the archive took 4% |
+| Following a few writes for 50 s, with a day's 8,640 files in each range's directory, side by side | 26.0 CPU seconds with listings, and 10.5 with lookups |
+| `standby start` on 200,000 rows with two views, side by side | 20.4 s and 841 MB of disk through the logs, and 18.7 s and 657 MB with the bulk load. The views took about 8 s of both. So small a load shows mostly the JVMs' start |
+| `drill standby --rows 10000 --rate 1000`, on shared cores | The switchover paused the writes for 7.0 s. The failover took 0.2 s, and lost 1.4 s. No wrong row |
+| `fence` and `standby promote` just after the peak | 9.4 s and 1.6 s |
 
-- The first load and `restore` still pass through the Raft logs, not the bulk writer. A new driver repeats that load, and skips equal rows only in apply.
-- The highest rate that a standby sustains, and its catch-up after a long outage, are not measured. Each round lists every range's directory, and opens a snapshot of every range.
-- Images get no backpressure from lagging views, only the maintenance budget's.
-- `scripts/simulate` and `chaos` draw no switchover or failover. `StandbyTest` scripts both on two simulated clusters.
-- After `recover-range` on the standby the digests differ, and only a new standby helps.
+**Wrong guess.** Reading each segment two or three times looked like the main cost, and is under 4% of it. A cache of the files was therefore not built.
+
+## Simulation
+
+`StandbyRun` attaches a standby of a random shape, with faults of its own, to any scenario and workload except the large ones and `archive`. After a switchover its rows and write times must equal the fenced primary's,
+and after a failover those of a restore at the reported time. A repair must then find no drift. It checks no read before the promotion.
+Promoting before the fence was applied failed both switchovers of `StandbySimulationTest`. Omitting the completion of batches failed neither failover, because a round rarely ends within a batch; `StandbyTest` scripts that case.
+
+## Limits
+
+- Nothing was measured beyond memory, on S3 under load, or for more than a minute. The hour's outage ran only in the simulation.
+- Images get no backpressure from lagging views, so a standby can refuse view reads shortly after a catch-up.
+- Each poll lists the series' round files, of which a day has 8,640.

@@ -24,12 +24,15 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the backups that no restore within {@link BackupOptions#keepSeconds} needs, with their archives. It deletes only layers that such a
  * backup names, so a former driver cannot harm a later backup. A manifest goes last, so the next attempt finds what this one has left.
  */
 final class BackupPruner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupPruner.class);
     private static final int MAX_PARALLEL_RANGES = 4;
     private static final int MAX_PARALLEL_DELETES = 16;
 
@@ -74,13 +77,25 @@ final class BackupPruner {
         return driver.listRounds(name).thenCompose(series -> {
             CompletableFuture<?> step = !isPeriodCovered
                             || isBeingRestored(name)
-                            || (standbyBackupName != null && name.compareTo(standbyBackupName) >= 0)
                             || isSeriesRequired(series, cutoffMicros)
+                            || isRequiredByStandby(name)
                     ? keepBackup(name, cutoffMicros)
                     : completedFuture(obsoleteNames.add(name));
             return step.thenRun(() ->
                     hasSeriesBeforeCutoff |= isPeriodCovered && !series.rounds().isEmpty());
         });
+    }
+
+    /** Logs a warning if so, because a discarded standby leaves its position file. */
+    private boolean isRequiredByStandby(String name) {
+        boolean isRequired = standbyBackupName != null && name.compareTo(standbyBackupName) >= 0;
+        if (isRequired) {
+            LOGGER.warn(
+                    "Backup {} outlasts --keep, because a standby needs it. If that was discarded, delete its file {}/standby/CLUSTER.position",
+                    name,
+                    driver.getOptions().location());
+        }
+        return isRequired;
     }
 
     /** The series of a paused or lagging archive ends before {@code cutoffMicros}, and will continue. */

@@ -11,10 +11,12 @@ import io.rangeview.backup.format.ArchiveSeries;
 import io.rangeview.backup.format.BackupFile;
 import io.rangeview.backup.format.Manifest;
 import io.rangeview.backup.standby.StandbyControl;
+import io.rangeview.cluster.ClusterIdentity;
 import io.rangeview.cluster.MetadataCommand;
 import io.rangeview.cluster.job.BackupOptions;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobState;
+import io.rangeview.cluster.job.StandbyState;
 import io.rangeview.request.PartitionWrite;
 import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
@@ -37,6 +39,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -242,10 +245,7 @@ class StandbyTest {
         var pair = new StandbyPair(1, 8);
         pair.startStandby();
         pair.standby.getCluster().getBackupStorage().setFailing(true);
-        for (int minute = 0; minute < 60; minute++) {
-            pair.primary.writeRows(pair.primary.getMachine(0), PARTITION_COUNT, minute, 2000 + minute);
-            pair.runFor(Duration.ofMinutes(1));
-        }
+        writeEachMinute(pair, 60);
         pair.standby.getCluster().getBackupStorage().setLatency(Duration.ofMillis(20));
         pair.standby.getCluster().getBackupStorage().setFailing(false);
         Set<Long> appliedTimes = new HashSet<>();
@@ -255,6 +255,73 @@ class StandbyTest {
 
         assertThat(appliedTimes).hasSizeBetween(10, 20);
         pair.assertEqualRows();
+    }
+
+    @Test
+    void catchesUpAfterHourInWhichNeitherClusterReachesLocation() {
+        var pair = new StandbyPair(1, 8);
+        pair.startStandby();
+        List<ShipmentCluster> clusters = List.of(pair.primary, pair.standby);
+        clusters.forEach(cluster -> cluster.getCluster().getBackupStorage().setFailing(true));
+        writeEachMinute(pair, 60);
+
+        clusters.forEach(cluster -> cluster.getCluster().getBackupStorage().setFailing(false));
+        pair.waitUntilApplied();
+
+        pair.assertEqualRows();
+    }
+
+    /** The ranges then refuse each step to a time before that of their rows. */
+    @Test
+    void continuesAfterRecoveryOfOlderMetadata() {
+        var pair = new StandbyPair(1, 8);
+        pair.startStandby();
+        StandbyState oldState = pair.getState();
+        writeEachMinute(pair, 8);
+        pair.waitUntilApplied();
+
+        BackupFixtures.submitCommand(
+                pair.standby,
+                new MetadataCommand.UpdateStandby(
+                        new StandbyState(
+                                pair.getState().revision() + 1,
+                                oldState.sourceClusterId(),
+                                oldState.maxLagMillis(),
+                                oldState.phase(),
+                                oldState.epoch(),
+                                oldState.stepMicros(),
+                                oldState.sourceSchemaVersion(),
+                                oldState.position(),
+                                null,
+                                null,
+                                null),
+                        null,
+                        null));
+        assertThat(pair.getState().position()).isEqualTo(oldState.position());
+        pair.waitUntilApplied();
+
+        pair.assertEqualRows();
+    }
+
+    @Test
+    void switchesOverAgainFromPromotedStandby() {
+        var pair = new StandbyPair(1, 8);
+        pair.startStandby();
+        pair.promoteStandby(true);
+        pair.primary.getCluster().getBackupStorage().setFailing(true);
+        getFiles(pair.standby).clear();
+        ArchiveFixtures.startArchive(pair.standby);
+        var nextPair = new StandbyPair(
+                pair.standby,
+                ShipmentCluster.createWithoutTable(5, new ClusterIdentity(new UUID(5, 5), "next", 4, 1, 3)));
+        startWorkload(nextPair, 1);
+
+        nextPair.startStandby();
+        nextPair.fencePrimary();
+        nextPair.promoteStandby(false);
+
+        nextPair.setTickAction(() -> {});
+        nextPair.assertEqualRows();
     }
 
     @Test
@@ -346,6 +413,13 @@ class StandbyTest {
         String name = new ArchiveSeries.RoundName(lastRound.number(), lastRound.startMicros(), endMicros)
                 .getFileName(backupName);
         getFiles(primary).put(name, BackupFile.encodeJson(name, content));
+    }
+
+    private static void writeEachMinute(StandbyPair pair, int minuteCount) {
+        for (int minute = 0; minute < minuteCount; minute++) {
+            pair.primary.writeRows(pair.primary.getMachine(0), PARTITION_COUNT, minute, 2000 + minute);
+            pair.runFor(Duration.ofMinutes(1));
+        }
     }
 
     private static void writeLargePartition(ShipmentCluster primary) {
