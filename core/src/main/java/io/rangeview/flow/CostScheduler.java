@@ -21,8 +21,8 @@ public final class CostScheduler {
 
     /** Writes have half of the time and reads a quarter. The rest is for maintenance. */
     private static final double READ_COST_PER_WRITE_COST = 1.0 / 2;
-    /** Refusals take a share too, and a client must repeat each refused write. */
-    private static final double READ_COST_PER_WRITE_COST_IN_OVERLOAD = 1.0 / 6;
+    /** Refusals take a share too. With one page for nine writes, both then keep about equal parts of their peak rates. */
+    private static final double READ_COST_PER_WRITE_COST_IN_OVERLOAD = 1.0 / 10;
     /** In cost per nanosecond. Writes that are delayed by something else, and complete no work, cannot stop reads. */
     private static final double MIN_READ_RATE = 1.0 / 8;
 

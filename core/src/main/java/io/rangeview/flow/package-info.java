@@ -113,7 +113,7 @@
  *       <td>Half of the writes' CPU time, or an eighth of a core for each shard
  *       <td>Half
  *   <tr><td>Refused in large numbers
- *       <td>A sixth of it, or a sixteenth of a core
+ *       <td>A tenth of it, or a sixteenth of a core
  *       <td>Half
  * </table>
  *

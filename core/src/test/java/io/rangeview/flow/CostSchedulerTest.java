@@ -54,17 +54,17 @@ final class CostSchedulerTest {
     }
 
     @Test
-    void overloadLeavesASeventhToReadsWhichShortReadsAndScansDivideEqually() {
+    void overloadLeavesAnEleventhToReadsWhichShortReadsAndScansDivideEqually() {
         Shares shares = measureShares(3, true, true);
 
-        assertThat(shares.writes()).isGreaterThan(0.85);
-        assertThat(shares.shortReads()).isBetween(0.065, 0.075);
-        assertThat(shares.scans()).isBetween(0.065, 0.075);
+        assertThat(shares.writes()).isGreaterThan(0.9);
+        assertThat(shares.shortReads()).isBetween(0.042, 0.049);
+        assertThat(shares.scans()).isBetween(0.042, 0.049);
     }
 
     @Test
     void scansTakeTheShareThatShortReadsLeave() {
-        assertThat(measureShares(3, false, true).scans()).isBetween(0.13, 0.15);
+        assertThat(measureShares(3, false, true).scans()).isBetween(0.085, 0.097);
     }
 
     @ParameterizedTest
