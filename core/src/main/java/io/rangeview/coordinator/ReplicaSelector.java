@@ -23,8 +23,9 @@ import org.agrona.collections.Long2LongHashMap;
  * Chooses the replica for each attempt of a read, and of a write whose leader is unknown: the local one or one in this site first, unless it is
  * behind, and then the reachable ones in turn.
  *
- * <p>Once the views have outgrown this node's cache, a page goes first to the replica that {@link CacheAffinity} names. That
- * ends while reads of the range queue up, because a hot range needs the CPUs of all its replicas.
+ * <p>Once the views have outgrown this node's cache, a page goes first to the replica that {@link CacheAffinity} names. That ends while
+ * that replica is slow or far behind, and while reads of the range queue up, because a hot range needs the CPUs of all its replicas. But
+ * a node whose own writes are delayed takes over no page: it would read the disk, fall behind, and shed its pages in turn.
  *
  * <p>In a large cluster, all serial reads of indexes go first to one slot. They are small, and their proofs then cost only that slot's sources a round.
  *
@@ -49,6 +50,7 @@ final class ReplicaSelector {
 
     private final CoordinatorEnvironment environment;
     private final BooleanSupplier areLoopsSaturated;
+    private final BooleanSupplier areWritesDelayed;
     private final LocalSite localSite;
     private final Long2LongHashMap skipDeadlinesByViewId = new Long2LongHashMap(Long.MIN_VALUE);
     private final long startNanos;
@@ -56,7 +58,9 @@ final class ReplicaSelector {
     /** The value is empty while the node is reachable. A node without an entry has not been reachable since {@link #startNanos}. */
     private final Map<Long, OptionalLong> unreachableSinceNanosByNodeId = new HashMap<>();
 
-    ReplicaSelector(CoordinatorEnvironment environment, BooleanSupplier areLoopsSaturated) {
+    ReplicaSelector(
+            CoordinatorEnvironment environment, BooleanSupplier areLoopsSaturated, BooleanSupplier areWritesDelayed) {
+        this.areWritesDelayed = areWritesDelayed;
         this.environment = environment;
         this.areLoopsSaturated = areLoopsSaturated;
         this.localSite = new LocalSite(environment.runtime().nodeId(), environment.metadata());
@@ -96,7 +100,8 @@ final class ReplicaSelector {
     /** @param pendingViewReadCount this shard's other unanswered view reads of {@code range} */
     int chooseFirstSlot(int range, Call.Operation operation, int pendingViewReadCount) {
         ReadRequest viewRead = operation.findViewRead();
-        if (viewRead != null && shouldShareProofs(viewRead, pendingViewReadCount)) {
+        if (viewRead != null
+                && shouldShareProofs(viewRead, areWritesDelayed.getAsBoolean() ? 0 : pendingViewReadCount)) {
             List<Long> replicaIds = getReplicaIds(range, operation);
             return skipAvoidedSlots(replicaIds, localSite.findNearestSlot(replicaIds, 0));
         }
@@ -104,8 +109,15 @@ final class ReplicaSelector {
         if (viewRead == null || operation.getPreferredNodeId() != ShardRuntime.NO_NODE) {
             return chooseFirstSlot(replicaIds, operation.getPreferredNodeId());
         }
-        long cachingNodeId = findCachingReplica(range, viewRead, pendingViewReadCount);
+        long cachingNodeId = findCachingReplica(range, viewRead);
         int cachingSlot = replicaIds.indexOf(cachingNodeId);
+        if (cachingSlot >= 0 && areWritesDelayed.getAsBoolean() && isInService(cachingNodeId)) {
+            return cachingSlot;
+        }
+        if (pendingViewReadCount >= MAX_PENDING_READS_WITH_AFFINITY
+                || environment.isSlowNode().test(environment.runtime().nodeId())) {
+            return chooseFirstSlot(replicaIds, ShardRuntime.NO_NODE);
+        }
         return cachingSlot >= 0 && !shouldAvoid(cachingNodeId, MAX_CACHING_REPLICA_LAG_NANOS)
                 ? cachingSlot
                 : chooseFirstSlot(replicaIds, cachingNodeId);
@@ -239,15 +251,19 @@ final class ReplicaSelector {
     }
 
     /** Returns the replica that caches the partition of {@code viewRead}, or 0 if that is not worth a hop. */
-    private long findCachingReplica(int range, ReadRequest viewRead, int pendingViewReadCount) {
+    private long findCachingReplica(int range, ReadRequest viewRead) {
         if (viewRead.rowLimit() == 1
                 || viewRead.keys().isSingleKey()
-                || pendingViewReadCount >= MAX_PENDING_READS_WITH_AFFINITY
-                || !environment.doViewsExceedCache().getAsBoolean()
-                || environment.isSlowNode().test(environment.runtime().nodeId())) {
+                || !environment.doViewsExceedCache().getAsBoolean()) {
             return ShardRuntime.NO_NODE;
         }
         return CacheAffinity.findCachingReplica(environment.metadata().get(), localSite, range, viewRead);
+    }
+
+    private boolean isInService(long nodeId) {
+        return !environment.loads().getPhase(nodeId).isOutOfService()
+                && !(nodeId == environment.runtime().nodeId()
+                        && environment.lacksDiskSpace().getAsBoolean());
     }
 
     private boolean shouldAvoid(long nodeId) {

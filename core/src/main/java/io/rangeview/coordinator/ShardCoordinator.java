@@ -107,7 +107,8 @@ public final class ShardCoordinator {
         this.readThrottle = readThrottle;
         this.relays = new RelaySelector(environment.runtime(), environment.transport());
         this.leaders = new LeaderDirectory(environment, replicas, this::redirectWrites);
-        this.selector = new ReplicaSelector(environment, () -> estimateQueueNanos() >= ATTEMPT_TIMEOUT_NANOS);
+        this.selector = new ReplicaSelector(
+                environment, () -> estimateQueueNanos() >= ATTEMPT_TIMEOUT_NANOS, readThrottle::isLimitingReads);
         this.replacedValues = new ReplacedValues(runtime, shortLivedValues);
         this.replyReservations =
                 new ReplyReservations(environment.memory(), runtime.loop(), this::startReservedAttempt);
@@ -263,9 +264,7 @@ public final class ShardCoordinator {
                 nowNanos + requestTimeoutNanos,
                 selector.countSlots(operation));
         if (!operation.isWrite()) {
-            // While writes are delayed, the other replicas have no time either, and would read their files.
-            call.setFirstSlot(selector.chooseFirstSlot(
-                    range, operation, readThrottle.isLimitingReads() ? 0 : calls.getViewReadCount(range)));
+            call.setFirstSlot(selector.chooseFirstSlot(range, operation, calls.getViewReadCount(range)));
         }
         boolean hasRoom = calls.hasRoomFor(operation);
         calls.addCall(call);

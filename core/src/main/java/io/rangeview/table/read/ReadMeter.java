@@ -17,6 +17,9 @@ final class ReadMeter {
     /** The further cost of a record that the store reads from its files. */
     private static final long DISK_RECORD_COST = 1000;
 
+    /** Its seek, which reads a block of each sorted run. */
+    private static final long DISK_SEEK_COST = 300_000;
+
     private static final long LOAD_COST = 10_000;
     private static final long RESULT_BYTES_PER_COST = 2;
 
@@ -79,7 +82,7 @@ final class ReadMeter {
     long computeCost() {
         return READ_COST
                 + recordCount * RECORD_COST
-                + diskRecordCount * DISK_RECORD_COST
+                + (diskRecordCount == 0 ? 0 : DISK_SEEK_COST + diskRecordCount * DISK_RECORD_COST)
                 + loadCount * LOAD_COST
                 + resultBytes / RESULT_BYTES_PER_COST;
     }

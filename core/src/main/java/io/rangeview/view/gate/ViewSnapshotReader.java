@@ -57,6 +57,7 @@ final class ViewSnapshotReader {
     private final RetainedSnapshots retainedSnapshots;
     private final MemoryAccount cutMemory;
     private final SharedReads sharedReads;
+    private final RepeatedReads divertedReads = new RepeatedReads();
     private final Map<Integer, Long> unprovenExpiryNanosByViewId = new ConcurrentHashMap<>();
 
     /**
@@ -362,7 +363,7 @@ final class ViewSnapshotReader {
         return fillsCache ? store.openCachingSnapshot() : store.openNonFillingSnapshot();
     }
 
-    /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. Every replica caches single rows. */
+    /** The reads that another replica sheds for a few seconds would displace this one's rows for minutes. Every replica caches single rows, and the busiest pages. */
     private boolean shouldFillCache(ProofRequirement requirement) {
         return !store.exceedsScanCache()
                 || requirement.request().keys().isSingleKey()
@@ -371,7 +372,8 @@ final class ViewSnapshotReader {
                                 localSite,
                                 requirement.viewRange(),
                                 requirement.request())
-                        == runtime.nodeId();
+                        == runtime.nodeId()
+                || divertedReads.recordRead(requirement.request());
     }
 
     private KeyRange getRetainedKeys(ReadRequest request, int viewRange) {

@@ -75,6 +75,41 @@ final class PageRoutingTest {
     }
 
     @Test
+    void anotherReplicaCachesAPageThatItServesRepeatedly() {
+        markCachesExceeded();
+        moveRows(1);
+        int chosenIndex = findServingNode(0, 1, ROW_COUNT);
+        int otherIndex = (chosenIndex + 1) % NODE_COUNT;
+        reportLag(chosenIndex, otherIndex, Duration.ofMillis(1500));
+
+        assertThat(findServingNode(otherIndex, 1, ROW_COUNT)).isEqualTo(otherIndex);
+        assertThat(findServingNode(otherIndex, 1, ROW_COUNT)).isEqualTo(otherIndex);
+
+        assertThat(getViewStore(otherIndex).getCachingSnapshotCount()).isOne();
+    }
+
+    @Test
+    void coordinatorWhoseWritesAreDelayedTakesOverNoPage() {
+        markCachesExceeded();
+        moveRows(1);
+        int chosenIndex = findServingNode(0, 1, ROW_COUNT);
+        int coordinatorIndex = (chosenIndex + 1) % NODE_COUNT;
+        Machine coordinator = cluster.getMachine(coordinatorIndex);
+        coordinator.getProcess().setWorkerDelayNanos(Duration.ofMillis(60).toNanos());
+        for (int index = 0; index < 100; index++) {
+            var _ = cluster.startWrite(
+                    coordinator, ROW_COUNT + index, List.of(ShipmentCluster.createUpsert(0, 2, MANIFEST_BYTES)));
+            cluster.runFor(Duration.ofMillis(10));
+        }
+        coordinator.getProcess().setWorkerDelayNanos(0);
+        cluster.runFor(Duration.ofMillis(70));
+
+        reportLag(chosenIndex, coordinatorIndex, Duration.ofMillis(1500));
+
+        assertThat(findServingNode(coordinatorIndex, 1, ROW_COUNT)).isEqualTo(chosenIndex);
+    }
+
+    @Test
     void coordinatorReadsItsOwnReplicaWhilePagesOfTheRangeQueueUp() {
         markCachesExceeded();
         moveRows(1);
@@ -100,15 +135,19 @@ final class PageRoutingTest {
         moveRows(1);
         int chosenIndex = findServingNode(0, 1, ROW_COUNT);
         int coordinatorIndex = (chosenIndex + 1) % NODE_COUNT;
-        var report = new LoadReport(Duration.ofMillis(lagMillis).toNanos(), NodePhase.SERVING, 100);
 
-        cluster.getMachine(coordinatorIndex)
-                .getProcess()
-                .getTransport(0)
-                .injectMessage(cluster.getMachine(chosenIndex).getDisk().getNodeId(), Channel.LOAD, report.toBytes());
+        reportLag(chosenIndex, coordinatorIndex, Duration.ofMillis(lagMillis));
 
         assertThat(findServingNode(coordinatorIndex, 1, ROW_COUNT) == chosenIndex)
                 .isEqualTo(isChosenReplicaExpected);
+    }
+
+    private void reportLag(int laggingIndex, int recipientIndex, Duration lag) {
+        var report = new LoadReport(lag.toNanos(), NodePhase.SERVING, 100);
+        cluster.getMachine(recipientIndex)
+                .getProcess()
+                .getTransport(0)
+                .injectMessage(cluster.getMachine(laggingIndex).getDisk().getNodeId(), Channel.LOAD, report.toBytes());
     }
 
     private void markCachesExceeded() {
