@@ -49,6 +49,9 @@ public final class DiskAdmission {
     private long nextNoticeNanos;
     private List<Long> blockingNodeIds = List.of();
 
+    /** Whether any of the notices has at least {@link DiskLevel#FULL}. A disk that is only nearly full then costs no write and no tick a search. */
+    private boolean hasFullDisk;
+
     private record ReceivedNotice(DiskNotice notice, long receivedNanos) {}
 
     public DiskAdmission(
@@ -81,7 +84,7 @@ public final class DiskAdmission {
         recordNotice(runtime.nodeId(), new DiskNotice(level, previousNotice.isBypassed()));
 
         ClusterMetadata metadata = metadataSupplier.get();
-        boolean haveViewsSpace = metadata.ranges().stream().allMatch(this::hasViewReplicaWithSpace);
+        boolean haveViewsSpace = !hasFullDisk || metadata.ranges().stream().allMatch(this::hasViewReplicaWithSpace);
         boolean canBypass = haveViewsSpace && areMostNodesNormal(metadata.members());
         boolean isFull = level.isAtLeast(DiskLevel.FULL);
         lastIneligibleNanos = isFull && canBypass ? lastIneligibleNanos : nowNanos;
@@ -112,6 +115,9 @@ public final class DiskAdmission {
 
     /** Returns why this leader must not propose a write to a range with {@code membership}, or null. */
     public @Nullable String findRefusalCause(Membership membership, BooleanSupplier addsData) {
+        if (!hasFullDisk && blockingNodeIds.isEmpty()) {
+            return null;
+        }
 
         List<Long> exhaustedIds = hasReached(runtime.nodeId(), DiskLevel.EXHAUSTED)
                 ? List.of(runtime.nodeId())
@@ -165,6 +171,8 @@ public final class DiskAdmission {
         } else {
             noticesByNodeId.put(nodeId, new ReceivedNotice(notice, runtime.getNowNanos()));
         }
+        hasFullDisk = noticesByNodeId.values().stream()
+                .anyMatch(received -> received.notice().level().isAtLeast(DiskLevel.FULL));
     }
 
     private DiskNotice getNotice(long nodeId) {
