@@ -12,4 +12,6 @@ That end can have [no exact cut](later-batch-raises-restored-time.md), which onl
 
 **Rejected.** Requiring `--at` or `--backup` where an archive exists would stop existing scripts in a disaster. Stepping back inside the job needs a new field in its replicated options.
 
-**Test.** `BackupIT.restoresNewerOfLatestBackupAndArchiveByDefault`. No test reaches the step back.
+**Test.** `BackupIT.restoresNewerOfLatestBackupAndArchiveByDefault`. `RestoreCommandTest` has the step back, against a fake node; no real archive has caused one.
+
+A damaged archive fails the default restore, and the error names `--at` and `--backup`. If the newest round file is missing, the archive just ends earlier, and the output has that time.

@@ -91,6 +91,13 @@ public record JobStatus(
         return at != null && failure != null && failure.endsWith(RangeCut.EARLIER_TIME_ADVICE);
     }
 
+    /** Returns whether this restore has failed in the archive, whose files are in directories with the name of their backup. */
+    public boolean hasDamagedArchive() {
+        return at != null
+                && failure != null
+                && (failure.contains("/" + backup + "/") || failure.contains("the archive is "));
+    }
+
     public boolean hasFoundDrift() {
         return !driftedBaseRanges.isEmpty() || driftedSegments > 0;
     }

@@ -8,6 +8,7 @@ import io.rangeview.admin.JobStatus;
 import io.rangeview.cli.client.ClusterClient;
 import io.rangeview.cli.client.JobReports;
 import io.rangeview.cli.command.BaseCommand;
+import io.rangeview.cli.command.CommandException;
 import io.rangeview.cli.command.ConnectionArguments;
 import io.rangeview.cli.console.Poller;
 import io.rangeview.cli.console.Quantities;
@@ -58,6 +59,11 @@ public abstract class BackupJobCommand extends BaseCommand {
                     job.rebuiltRows(),
                     job.scannedBytes(),
                     job.failure()));
+        }
+        if (job.hasDamagedArchive()) {
+            throw new CommandException(
+                    JobReports.describeProgress(job) + "; pass --at with an earlier time, or --backup " + job.backup()
+                            + " to restore that backup without its changes");
         }
         JobStartingCommand.checkJobDone(job);
         if (job.notice() != null) {

@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
 import com.datastax.oss.driver.api.core.metadata.Metadata;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.TableMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.ViewMetadata;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import io.rangeview.cli.transfer.TableLayout.ColumnKind;
 import io.rangeview.cli.transfer.TableLayout.TableColumn;
 import io.rangeview.query.ddl.OptionText;
@@ -59,6 +63,23 @@ final class DeferredPartitions {
                         .toList())
                 + ", view_ttl(" + OptionText.quoteText(viewName.asInternal()) + ") FROM " + baseTable.name() + " WHERE "
                 + baseTable.formatTokenRestriction();
+    }
+
+    /** Returns false if a node refuses the query, as one of release 0.5.0 does. Any node can get one of its pages. */
+    boolean isQuerySupported(CqlSession session) {
+        SimpleStatement emptyQuery = SimpleStatement.newInstance(query, 0L, 0L);
+        for (Node node : session.getMetadata().getNodes().values()) {
+            try {
+                session.execute(emptyQuery.setNode(node));
+            } catch (InvalidQueryException failure) {
+                if (String.valueOf(failure.getMessage()).contains("view_ttl")) {
+                    return false;
+                }
+            } catch (DriverException _) {
+                // The export retries or reports other failures.
+            }
+        }
+        return true;
     }
 
     /** The query has the view's name, so its rows are those of another view after a swap. */

@@ -143,6 +143,11 @@ public final class Exporter {
         }
         try {
             var partitions = new DeferredPartitions(session.session(), table, selectedColumns, null);
+            if (!partitions.isQuerySupported(session.session())) {
+                log.println("warning: until all nodes have release 0.6, a row that moves to another partition of "
+                        + table.name() + " during the export can be missing or repeated");
+                return null;
+            }
             PreparedStatement statement = session.session().prepare(partitions.getQuery());
             return new Scan(statement, part, false, partitions, identity + " from the base table");
         } catch (UnauthorizedException _) {
