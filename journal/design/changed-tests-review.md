@@ -54,7 +54,7 @@ It did not read the three storage benchmarks or the recordings of version 8. Ver
 | `SliceDigestTest` | A flush before the restart | Removed again, and it passes |
 | `BufferedStoreTest`, two tests of scans over deleted rows | Deleted, and nothing replaces the mechanism | **Not restored.** The known issue about deleted first rows has no test |
 | `RowCacheLoaderTest`: a load during flushes, a second load, the end at a full cache; `RowCacheTest`: growth, shrinking, bulk loads, old dictionaries | Deleted | **Not restored.** The resident store's tests cover a first load and borrowed pages, and its model test changes the capacity, but none asserts these cases |
-| `SliceDigestChecker` | Compares 32 bits of the stored record, and nothing if that is absent or behind the trimmed change log | **Stays weaker.** Only `SliceDigestTest` requires that it compares any slice |
+| `SliceDigestChecker` | Compares 32 bits of the stored record, and nothing if that is absent or behind the trimmed change log | **Restored later.** It also compares the digests in memory, which an audit uses, and requires a record beside them. Those have 32 bits |
 
 The three failures cost speed, not correctness, and are expected failures with one known issue.
 

@@ -58,7 +58,7 @@ Nine or more nodes now get witnesses, so three scenarios also ran without. Share
 
 ## The cluster simulation without each rule
 
-Random faults seldom make a survivor wrong, so two scenarios do that, and `SurvivorChecker` tests two rules from the stores and logs.
+Random faults seldom make a survivor wrong, so six scenarios do that, and `SurvivorChecker` tests three rules from the stores and logs.
 
 | Removed | Scenario | Failing seeds | By |
 | --- | --- | --- | --- |
@@ -66,9 +66,16 @@ Random faults seldom make a survivor wrong, so two scenarios do that, and `Survi
 | Witnesses keep what only a replacement has logged | `replacement_logs` | 7 of 8 | `SurvivorChecker` |
 | The audit of rows | `drifted_survivors` | 5 of 8 | `SurvivorChecker` |
 | The audit of later entries | `drifted_survivors` | 1 of 8 | `SurvivorChecker` |
+| A bare majority | `outdated_survivors` | 4 of 6 | `ProofChecker` |
+| The reports of a majority | `outdated_survivors` | 5 of 6 | `ProofChecker` |
+| The leader sends only synced entries | `interrupted_leaders` | 4 of 6 | `FenceFaults`, from the survivor's commit index |
+| A survivor serves the end of its log | `interrupted_leaders` | 2 of 6 | `ProofChecker`, and a stale `SERIAL` read |
+| A fenced survivor proves no expiry | `interrupted_leaders`, workload `expiries` | 4 of 4 | A lease that was read as expired, and returned |
+| A replacement syncs before the answer | `stalled_replacements` | 1 of 6 | `SurvivorChecker` |
+| A partial proof serves no `SERIAL` read | `unfinished_batches`, workload `transactions` | 1 of 6 | A history that is not strictly serializable |
 
-**Seven further rules were removed without a failure,** but with only two seeds each, one of them directed: a bare majority, a majority's reports, sending only synced entries, serving the log's end, no expiry proofs from a fenced survivor,
-no partial proofs for `SERIAL` reads, and the replacement's sync before an answer. So the cluster simulation is not shown to check those. The first four fail [Raft's own scenario](fenced-survivor.md#checks), and the others have directed tests.
+The last seven had failed no run under random faults, with two seeds each. `FenceFaults` has the sequence that each needs, and the same seeds pass with all rules. The workload `ledger` missed the last rule in 6 seeds,
+and `expiries` missed its rule until it watched leases for longer than an outage. `ClusterSimulationTest.survivorsKeepEachRule` runs one seed that failed for each, but any change to the schedule can blunt a fixed seed.
 
 **A wrong guess.** The first `old_survivors` passed without its rule. Any fourth node reveals the old disk, and a restarted replica serves only if its store has applied its whole log. So the scenario has three nodes, and flushes before the copy.
 

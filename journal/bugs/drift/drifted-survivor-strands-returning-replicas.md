@@ -13,6 +13,7 @@ asked for a snapshot, which a damaged replica does not send. The range stayed un
 
 **Not chosen.** The survivor could yield to a witness. But it serves the range's intact tables, and a replica that has once been told to fetch a snapshot does not return to its rows.
 
-**Not covered.** A survivor that restarts forgets that index. If its log then fills, the range waits for `recover-range --keep` on an intact replica, which gives up the writes that only the witnesses hold.
+**A restart** at first forgot that index. Once the log had filled, the range waited for `recover-range --keep`, which gives up the writes that only the witnesses hold. A replica of a range with witnesses now
+opens with its whole log retained, until a majority has confirmed its chain or another replica leads. Storing the index would need a sync before each release.
 
 **Test.** `DriftedSurvivorRecoveryTest`.

@@ -140,25 +140,48 @@ and needs a majority of each base range. `--scan-view` reads the view as before.
 
 ### Token ranges
 
-Spark, `COPY TO` and DSBulk send one statement for each token range, to any coordinator, and nothing in them names the scan. The first such statement now opens a cut of the whole view. One node, chosen by a hash
-of the client, the view and the columns, remembers that cut and the ranges that have been read (`ScanTable`, `SharedCutPager`). A repeated token starts the next scan, so a client that polls a range gets current rows.
+Spark, `COPY TO` and DSBulk send one statement for each token range, to any coordinator, and nothing in them names the scan. The first such statement opens a cut of the whole view. One node, chosen by a hash
+of the view and the columns, offers that cut to all later ones (`ScanTable`, `SharedCutPager`).
+
+**The first version** kept a cut for each client, with the ranges that it had read, and a repeated token started the next scan. An independent model tester found five of five scans wrong after an unfinished one, without a warning.
+So were scans of several clients, with `LIMIT`, beside another scan, or across a restart of that node.
+
+**Now** the cut stays until every token has been read equally often. Each range adds the hash of its start to a sum, and subtracts that of its end, so the sum is 0 exactly then. The list of ranges is gone.
+
+| Rule | Why |
+| --- | --- |
+| If the cut changes while the ranges of any one client are unbalanced, all statements have the warning for ten minutes | Two clients that each read half of the ring may be one job or two unfinished scans. The next statement of either can come from any client, and after other scans |
+| Likewise after a restart, a change of the members, or the eviction of an unfinished scan | The node cannot know what it has missed. Views that were created later are exempt |
+| A second sum continues across lost cuts | Otherwise one lost cut shifts the boundary of all back-to-back scans to its range |
+| Once a second, a statement takes a new cut if the view has lost no key | A client that polls one range never balances it, and would otherwise see rows as old as `max_staleness` on any view |
+| A statement that may reach its `LIMIT` never balances. One with `LIMIT` that ends the ring has the warning unless it balances | It may continue `SELECT ... LIMIT n` of the whole ring, which is too common to retain a cut |
 
 | Other option | Why not |
 | --- | --- |
-| One cut for all clients, renewed periodically | A scan that starts just before a renewal would be wrong, and nobody would know |
+| The warning on every statement, and no sharing | Deletes all of this, but no scan of a busy view would be right |
+| One cut, renewed only when it expires | Back-to-back scans of one client would be wrong at each renewal, and would all have the warning |
 | A cut for each connection or coordinator | Drivers spread the statements over all nodes |
+| Separate cuts for `SERIAL` | A page is repeated as a serial one after an unproven expiry, and would then leave its scan silently |
 | A substitute for an unreachable node of the table | It cannot tell whether the scan has begun. Such statements use their own cuts, with the warning |
 
-Five nodes on three cores had 400 rows that one client moved continually. All 120 scans of 8 or 16 shuffled ranges were right, in sequence or from 8 threads, paged or not. Scans with a pause of 10 s, at `SERIAL`,
-or across a node's crash were right or had the warning. Without moves, the pause gave none.
+Five nodes had 600 rows that moved continually. One run, with 8 or 16 ranges:
 
-**Cost.** A first page takes two more round trips, and one to resume the cut. Nobody knows a scan's last statement, so its cut stays for `max_staleness` or until the next scan.
+| Scans | Result |
+| --- | --- |
+| 20 of one session and 22 of two or three: shuffled, concurrent, paged, or of 6 s | Right, without a warning |
+| 10 with `LIMIT`; 24 that overlapped; 5 after an unfinished one | Right, without a warning |
+| 4 at `SERIAL`; 1 of 12 s; 5 across the crash and restart of a node | Wrong, with the warning |
 
-**Open.** There is no warning if several clients divide the ranges, if one client's scans of the same columns overlap, or if the table forgets a scan: after 10 idle minutes, beside 256 newer ones, or when its node restarts or changes between two statements.
+Those Python sessions of one host count as one client. Only `TokenRangeScanTest` has distinct ones.
+
+**Cost.** A first page takes two more round trips, and one to resume the cut. A repeated range of a view that loses keys can be as old as `max_staleness`. Right scans can have the warning: a second job of several clients
+within ten minutes, and all in that time after an unfinished scan has expired.
+
+**Open.** After a lone statement on the last range, the first ranges of a complete scan balance the ring, and its last takes a new cut. The same statements are a scan that starts at the last range, and the start of the next.
 
 ## Tests
 
-`RowMovingBetweenPartitionsTest` (10 cases fail without a cut), `CutPagingTest`, in which the open scans are expected to fail, `TokenRangeScanTest`, `BusyViewExportIT`, `PagingSnapshotTest.laterPageOfACutMeetsNoUnprovenExpiry`, `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
+`RowMovingBetweenPartitionsTest` (10 cases fail without a cut), `CutPagingTest`, in which the open scans are expected to fail, `TokenRangeScanTest`, `ScanDirectoryTest`, `BusyViewExportIT`, `PagingSnapshotTest.laterPageOfACutMeetsNoUnprovenExpiry`, `ViewCutTest`, whose control requires wrong results without a cut, `FrameRecorderTest`, `WriteOverlayTest`.
 The simulation's workload `cuts` checks a read of several partitions as one read. 132 runs of all scenarios checked 56,163 of them, without a violation.
 
 ## Cost
@@ -180,5 +203,5 @@ No read failed, and the CPU time of a run did not change. The highest write rate
 
 ## Conditions of the open cases
 
-- **A scan of several pages omits or repeats a row that moves between its view partitions.** Scans that outlast `max_staleness` or lose a snapshot, which get a warning. Without one: token ranges that several clients divide, that have `LIMIT`, or that one client reads twice; and a client's scans after one that it left unfinished, until it pauses for 10 minutes. `export` only with `--scan-view`, or without `SELECT` on the base table.
+- **A scan of several pages omits or repeats a row that moves between its view partitions.** Scans that outlast `max_staleness` or lose a snapshot, which get a warning. Without one: [token ranges](#token-ranges) that happen to complete the ring of the same client's unfinished scan, the retry of a range after all have been read, and a pause of over ten minutes beside other scans. `export` only with `--scan-view`, or without `SELECT` on the base table.
 - **A read with `IN` is told to start again although no row has crossed a page's end.** Reads that outlast `max_staleness` or lose a node, if the replicas' history does not reach back to the previous page, and the earlier rows have changed and are over 250,000 or their snapshot is gone.
