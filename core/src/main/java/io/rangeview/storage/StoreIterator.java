@@ -45,6 +45,9 @@ public interface StoreIterator extends AutoCloseable {
         return borrowValue();
     }
 
+    /** Hints that the caller will stop after about {@code recordCount} more records, so that the disk reads those at once, and no others. */
+    default void setExpectedRecordCount(long recordCount) {}
+
     /** Returns how many of the records so far were not in memory. */
     default long getDiskRecordCount() {
         return 0;

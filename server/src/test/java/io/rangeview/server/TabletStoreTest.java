@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes with {@code experimental_tablets}. */
@@ -57,13 +59,19 @@ class TabletStoreTest {
         assertThat(readFormat(storeName)).isEqualTo(4);
         try (var file = new RandomAccessFile(
                 getStoreDirectory(storeName).resolve("tablets-0").toFile(), "rw")) {
-            file.seek(50_000);
-            file.writeLong(0);
+            file.seek(20_000);
+            long intactBytes = file.readLong();
+            file.seek(20_000);
+            file.writeLong(~intactBytes);
         }
         cluster.startNode(NODE_NUMBER);
 
         runRepair(false);
 
+        assertReplacedInPlace(storeName);
+    }
+
+    private void assertReplacedInPlace(String storeName) throws InterruptedException {
         Map<String, Long> counters =
                 cluster.getClient(NODE_NUMBER).getLocalStatus().counters();
         assertThat(counters.get(storeName.equals("base") ? "restored_bytes" : "copied_view_bytes"))
@@ -89,7 +97,26 @@ class TabletStoreTest {
 
         runRepair(false);
 
-        assertThat(getStoreDirectory("set-aside-view-1")).exists();
+        assertReplacedInPlace("view");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"base, true", "base, false", "view, true", "view, false"})
+    void replacesTheRowsOfAMissingOrTruncatedFile(String storeName, boolean isMissing)
+            throws IOException, InterruptedException {
+        cluster = EmbeddedCluster.startCluster(root, 3, SETTINGS);
+        storeRowsAndStopNode();
+        Path file = getStoreDirectory(storeName).resolve("tablets-0");
+        if (isMissing) {
+            Files.delete(file);
+        } else {
+            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 20_000));
+        }
+        cluster.startNode(NODE_NUMBER);
+
+        runRepair(false);
+
+        assertReplacedInPlace(storeName);
     }
 
     private void storeRowsAndStopNode() throws InterruptedException {

@@ -7,17 +7,21 @@ import io.rangeview.runtime.ThreadPriority;
 import io.rangeview.storage.StorageException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts and ends reads in batches, with Linux AIO on one thread. Callers do not submit themselves, because {@code io_submit} waits for the
+ * Starts and ends reads in batches, with Linux AIO on one thread. Loops do not submit themselves, because {@code io_submit} waits for the
  * file system's locks and metadata. While reads run, the thread looks for new ones at each of its timeouts, so a caller has to wake it only
  * when it is idle.
  */
@@ -57,6 +61,11 @@ public final class AioBlockReader implements BlockReader {
 
     private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> queuedTasks = new ConcurrentLinkedQueue<>();
+    private final IntFunction<AioContext> contextFactory;
+
+    /** As many as callers have blocked at once. The last used comes first, because the processor may still have its buffer cached. */
+    private final Deque<AioBatch> idleBatches = new ConcurrentLinkedDeque<>();
+
     private final Thread thread;
     private volatile boolean isIdle;
     private volatile @Nullable StorageException stopCause;
@@ -71,9 +80,10 @@ public final class AioBlockReader implements BlockReader {
     private int preparedCount;
     private int runningCount;
 
-    /** Takes over {@code context}, which has {@link #SLOT_COUNT} slots. */
-    AioBlockReader(AioContext context) {
-        this.context = context;
+    /** {@code contextFactory} gets a number of slots. */
+    AioBlockReader(IntFunction<AioContext> contextFactory) {
+        this.contextFactory = contextFactory;
+        this.context = contextFactory.apply(SLOT_COUNT);
         for (int slot = 0; slot < SLOT_COUNT; slot++) {
             freeSlots.pushInt(slot);
         }
@@ -100,6 +110,25 @@ public final class AioBlockReader implements BlockReader {
     }
 
     @Override
+    public void readBlocks(List<BlockRead> reads) {
+        AioBatch batch = findBatch();
+        if (batch == null) {
+            ParallelReads.runReads(reads);
+            return;
+        }
+        try {
+            batch.runReads(reads);
+        } catch (RuntimeException exception) {
+            batch.close();
+            throw exception;
+        }
+        idleBatches.addFirst(batch);
+        if (stopCause != null) {
+            closeIdleBatches();
+        }
+    }
+
+    @Override
     public void executeBeforeReads(Runnable task) {
         queuedTasks.add(task);
         if (stopCause != null && queuedTasks.remove(task)) {
@@ -117,6 +146,23 @@ public final class AioBlockReader implements BlockReader {
             thread.join();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        }
+        closeIdleBatches();
+    }
+
+    /** Returns null once the system refuses further contexts. */
+    private @Nullable AioBatch findBatch() {
+        AioBatch batch = idleBatches.pollFirst();
+        try {
+            return batch == null && stopCause == null ? new AioBatch(contextFactory.apply(AioBatch.SLOT_COUNT)) : batch;
+        } catch (StorageException _) {
+            return null;
+        }
+    }
+
+    private void closeIdleBatches() {
+        for (AioBatch batch = idleBatches.poll(); batch != null; batch = idleBatches.poll()) {
+            batch.close();
         }
     }
 

@@ -60,7 +60,7 @@ public final class DirectDirectory implements BlockDirectory {
             BlockRead read = reads.getFirst();
             read.file().readBytes(read.offset(), read.output(), read.length());
         } else {
-            ParallelReads.runReads(reads);
+            reader.readBlocks(reads);
         }
     }
 

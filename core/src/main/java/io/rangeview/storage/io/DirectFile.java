@@ -2,6 +2,7 @@ package io.rangeview.storage.io;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.ReferenceCounter;
 import io.rangeview.storage.StorageException;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 
@@ -31,9 +33,16 @@ public final class DirectFile implements BlockFile {
         this.reader = reader;
         this.calls = calls;
         this.buffers = buffers;
-        long result = calls.open(path, FileCalls.O_RDWR | FileCalls.O_DIRECT);
+        // Otherwise the first read after each write updates the access time, and so may wait for the file system's
+        // journal.
+        int flags = FileCalls.O_RDWR | FileCalls.O_DIRECT | FileCalls.O_NOATIME;
+        long result = calls.open(path, flags);
+        if (result == -FileCalls.EPERM) {
+            flags &= ~FileCalls.O_NOATIME;
+            result = calls.open(path, flags);
+        }
         if (result == -FileCalls.EINVAL) {
-            result = calls.open(path, FileCalls.O_RDWR);
+            result = calls.open(path, flags & ~FileCalls.O_DIRECT);
         }
         if (result < 0) {
             throw translateReadFailure("open " + path, FileErrors.createFailure((int) -result, path));
@@ -52,13 +61,17 @@ public final class DirectFile implements BlockFile {
 
     @Override
     public void readBytes(long offset, byte[] output, int length) {
+        readBytes(offset, output, 0, length);
+    }
+
+    void readBytes(long offset, byte[] output, int outputOffset, int length) {
         for (int position = 0; position < length; ) {
             int start = position;
             position += (int) call(buffer -> {
                 MemorySegment bytes = buffer.bytes().asSlice(0, Math.min(length - start, TransferBuffers.BUFFER_BYTES));
                 int byteCount = checkReadResult(
                         calls.pread(buffer.callState(), descriptor, bytes, offset + start), offset + start);
-                MemorySegment.copy(bytes, JAVA_BYTE, 0, output, start, byteCount);
+                MemorySegment.copy(bytes, JAVA_BYTE, 0, output, outputOffset + start, byteCount);
                 return byteCount;
             });
         }
@@ -172,6 +185,10 @@ public final class DirectFile implements BlockFile {
     }
 
     private StorageException translateReadFailure(String operation, IOException failure) {
-        return FileErrors.translateReadFailure("cannot " + operation + ": " + failure, failure, path, path.getParent());
+        StorageException result = FileErrors.translateReadFailure(
+                "cannot " + operation + ": " + failure, failure, path, path.getParent());
+        return result instanceof CorruptionException damage
+                ? damage.confineToTableFiles(List.of(String.valueOf(path.getFileName())))
+                : result;
     }
 }

@@ -18,12 +18,16 @@ import java.nio.file.Path;
 public class FileCalls {
     public static final int O_RDONLY = 0;
     static final int O_RDWR = 2;
+    static final int EPERM = 1;
     static final int EINVAL = 22;
     static final int EOPNOTSUPP = 95;
 
     /** No flag outside Linux. */
     static final int O_DIRECT =
             !OperatingSystem.isLinux() ? 0 : "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
+
+    /** Only the file's owner may use it. No flag outside Linux. */
+    static final int O_NOATIME = OperatingSystem.isLinux() ? 0x40000 : 0;
 
     /** FALLOC_FL_PUNCH_HOLE with FALLOC_FL_KEEP_SIZE. */
     static final int PUNCH_HOLE = 3;

@@ -3,6 +3,7 @@ package io.rangeview.storage.node;
 import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.runtime.ThreadGroupPriority;
 import io.rangeview.runtime.ThreadPriority;
+import io.rangeview.storage.DiskTier;
 import io.rangeview.storage.RowSalvage;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.Store;
@@ -126,11 +127,23 @@ public final class RocksStores implements AutoCloseable {
         long minRowBytes = rowCacheBytes + extraRowCacheBytes;
         long maxRowBytes = MAX_ROW_CACHE_GROWTH_FACTOR * rowCacheBytes + extraRowCacheBytes;
         long viewCacheBytes = viewShareBytes + extraViewCacheBytes;
+        DiskTier baseTier = tiers.getBaseTier();
+        DiskTier viewTier = tiers.getViewTier();
+        try {
+            baseTier = tiers.openBaseTier(requestsTablets);
+            viewTier = tiers.openViewTier(requestsTablets);
+        } catch (RuntimeException exception) {
+            // The node opens both again in this process, to replace the damaged one.
+            viewTier.close();
+            baseTier.close();
+            tiers.close();
+            throw exception;
+        }
         var factory = new ResidentStoreFactory(dataDirectory, checkpointBytes, disk);
         return new RocksStores(
                 tiers,
-                factory.openBaseStore(tiers.openBaseTier(requestsTablets), minRowBytes, maxRowBytes),
-                factory.openViewStore(tiers.openViewTier(requestsTablets), viewCacheBytes),
+                factory.openBaseStore(baseTier, minRowBytes, maxRowBytes),
+                factory.openViewStore(viewTier, viewCacheBytes),
                 factory,
                 disk);
     }

@@ -41,7 +41,7 @@ final class MergingIterator implements ResidentIterator {
     }
 
     /** A new seek of the tier costs about as much as stepping over this many of its records. */
-    private static final int MAX_SKIPPED_RECORD_COUNT = 32;
+    private static final int MAX_SKIPPED_RECORD_COUNT = 256;
 
     /** A loop must not search a long run of deletions. */
     private static final int MAX_LEAVES_PER_RESIDENT_RECORD = 32;
@@ -69,6 +69,7 @@ final class MergingIterator implements ResidentIterator {
     private boolean isClosed;
     private int knownGapCount;
     private long recordCount;
+    private long expectedRecordCount;
     private long cachedRecordCount;
     private long tierRecordCount;
     private long recordedBytes;
@@ -132,6 +133,11 @@ final class MergingIterator implements ResidentIterator {
         return isAtTierRecord()
                 ? getTierIterator().borrowValuePrefix(minBytes)
                 : new ByteReader(SnapshotLayers.shareArray(getResidentValue()));
+    }
+
+    @Override
+    public void setExpectedRecordCount(long count) {
+        expectedRecordCount = recordCount + count;
     }
 
     @Override
@@ -230,6 +236,7 @@ final class MergingIterator implements ResidentIterator {
                     gapScan,
                     layers.listDeletedRanges(family, new KeyRange(gapScan.start(), gapScan.end())),
                     skipsAdmission() ? 0 : MAX_RECORDED_BYTES - recordedBytes);
+            tierCursor.setExpectedRecordCount(expectedRecordCount - recordCount);
         }
         byte[] key = tierCursor.peekKey();
         while (!isTierInGap && key != null && cursor.isBeforeGap(key)) {

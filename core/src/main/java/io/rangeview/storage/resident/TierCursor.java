@@ -31,6 +31,7 @@ final class TierCursor implements AutoCloseable {
     private byte @Nullable [] key;
 
     private byte @Nullable [] lastRecordedKey;
+    private long expectedRecordCount;
     private boolean isRecordingComplete;
     private boolean isRecordingFull;
 
@@ -44,12 +45,18 @@ final class TierCursor implements AutoCloseable {
         this.recordedRows = maxRecordedBytes > 0 && deletedRanges.isEmpty() ? new WriteSet() : null;
     }
 
+    /** See {@link StoreIterator#setExpectedRecordCount}. A count below 1 is no hint. */
+    void setExpectedRecordCount(long recordCount) {
+        expectedRecordCount = recordCount;
+    }
+
     /** Returns the key of the first record that is not consumed, or null at the end. */
     byte @Nullable [] peekKey() {
         while (key == null && (iterator != null || unreadParts.hasNext())) {
             if (iterator == null) {
                 Scan part = unreadParts.next();
                 iterator = tier.openIterator(family, part.start(), part.end(), part.isReversed(), part.isBulkScan());
+                iterator.setExpectedRecordCount(expectedRecordCount);
             }
             if (iterator.next()) {
                 key = iterator.getKey();

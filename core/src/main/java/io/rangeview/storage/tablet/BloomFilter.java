@@ -3,12 +3,12 @@ package io.rangeview.storage.tablet;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
-/** A Bloom filter in a part of an array. All bits of a key are in one group of 64 bytes. It accepts about 1% of the absent keys. */
+/** A Bloom filter in a part of an array. All bits of a key are in one group of 64 bytes. With 10 bits a key, it accepts about 1% of the absent keys. */
 final class BloomFilter {
     private static final Hasher64 HASHER = Hashing.xxh3_64();
     private static final int GROUP_BYTES = 64;
     private static final int GROUP_BITS_LOG2 = 9;
-    private static final int BITS_PER_KEY = 10;
+
     private static final int PROBE_COUNT = 6;
     private static final long PROBE_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -18,8 +18,8 @@ final class BloomFilter {
         return HASHER.hashBytesToLong(array, offset, length);
     }
 
-    static int computeByteCount(int keyCount) {
-        return Math.ceilDiv(keyCount * BITS_PER_KEY, GROUP_BYTES * Byte.SIZE) * GROUP_BYTES;
+    static int computeByteCount(int keyCount, int bitsPerKey) {
+        return Math.ceilDiv(keyCount * bitsPerKey, GROUP_BYTES * Byte.SIZE) * GROUP_BYTES;
     }
 
     static void addHash(byte[] array, int offset, int length, long hash) {

@@ -17,25 +17,27 @@ import java.util.function.Predicate;
  * of its interval are written again if a newer layer has them, or if the extent's filter proves that the block did not.
  */
 final class DamageSearch {
-    /** A block of a small run can span most of the store, which is then better copied. */
+    /** A block of a small run can span most of the store, whose rows do not fit the heap. */
     private static final long MAX_WRITE_BYTES = 16 << 20;
 
     /** A part of one tablet, in which {@code extent} is unreadable below {@code layerCount} newer runs and extents. */
     private record Damage(Tablet tablet, KeyRange keys, Extent extent, int layerCount) {}
 
     private final TabletSet set;
-    private final List<String> extentNames;
+    private final ValueCodes valueCodes;
+    private final List<String> names;
     private final List<Damage> damages = new ArrayList<>();
 
-    DamageSearch(TabletSet set, List<String> extentNames) {
+    DamageSearch(TabletSet set, ValueCodes valueCodes, List<String> names) {
         this.set = set;
-        this.extentNames = extentNames;
+        this.valueCodes = valueCodes;
+        this.names = names;
     }
 
     /**
-     * Returns nothing if no such extent is damaged, or if the damage is too wide.
+     * Returns nothing if no named extent is damaged.
      *
-     * @throws CorruptionException if it meets further damage, or a read fails
+     * @throws CorruptionException if a read fails outside the named files
      */
     Optional<RowSalvage> planSalvage() {
         for (int index = 0; index < set.getRuns().size(); index++) {
@@ -55,12 +57,29 @@ final class DamageSearch {
         }
         List<KeyRange> lostKeys =
                 SortedRanges.joinRanges(damages.stream().map(Damage::keys).toList());
+        if (lostKeys.isEmpty()) {
+            return Optional.empty();
+        }
+        WriteSet writes = createDeletions(lostKeys);
+        boolean keepsIntactRows = tryCopyIntactRows(writes);
+        return Optional.of(
+                new RowSalvage(lostKeys, keepsIntactRows ? writes : createDeletions(lostKeys), keepsIntactRows));
+    }
+
+    private static WriteSet createDeletions(List<KeyRange> intervals) {
         WriteSet writes = new WriteSet();
-        lostKeys.forEach(keys -> writes.deleteRange(Family.ROWS, keys.start(), keys.end()));
-        // Where two damages overlap, the rows of the older one would meet the newer one.
-        boolean fits = damages.stream()
-                .allMatch(damage -> tryCopyUnchangedRows(damage, writes) && tryCopyNewerRows(damage, writes));
-        return fits && !lostKeys.isEmpty() ? Optional.of(new RowSalvage(lostKeys, writes)) : Optional.empty();
+        intervals.forEach(keys -> writes.deleteRange(Family.ROWS, keys.start(), keys.end()));
+        return writes;
+    }
+
+    private boolean tryCopyIntactRows(WriteSet writes) {
+        try {
+            return damages.stream()
+                    .allMatch(damage -> tryCopyUnchangedRows(damage, writes) && tryCopyNewerRows(damage, writes));
+        } catch (CorruptionException _) {
+            // Where two damages overlap, the rows of one meet the other.
+            return false;
+        }
     }
 
     private void addRunDamage(Run run, int runIndex, Segment segment) {
@@ -74,14 +93,18 @@ final class DamageSearch {
     }
 
     private List<KeyRange> listDamagedKeys(Segment segment) {
-        return extentNames.contains(segment.extent().getLocation().getName())
-                ? segment.extent().listDamagedKeys(segment.keys())
+        ExtentLocation location = segment.extent().getLocation();
+        // The node names a file only once it has confirmed a bad sector, or missing bytes.
+        boolean isInNamedFile = names.contains(ExtentFiles.getFileName(location.fileNumber()));
+        return isInNamedFile || names.contains(location.getName())
+                ? segment.extent().listDamagedKeys(segment.keys(), isInNamedFile)
                 : List.of();
     }
 
     private boolean tryCopyUnchangedRows(Damage damage, WriteSet writes) {
         Extent damagedExtent = damage.extent();
-        if (!damagedExtent.hasIndex()) {
+        ExtentIndex damagedIndex = damagedExtent.findIntactIndex();
+        if (damagedIndex == null) {
             return true;
         }
         var scan = new Scan(damage.keys().start(), damage.keys().end(), false, true);
@@ -92,9 +115,8 @@ final class DamageSearch {
         damage.tablet().addExtentsTo(records);
         return tryCopyRows(
                 records,
-                key -> !damagedExtent
-                        .getIndex()
-                        .mayContainHash(BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength())),
+                key -> !damagedIndex.mayContainHash(
+                        BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength())),
                 writes);
     }
 
@@ -110,10 +132,10 @@ final class DamageSearch {
         return tryCopyRows(records, _ -> true, writes);
     }
 
-    private static boolean tryCopyRows(LayeredCursor records, Predicate<ByteSlice> isCurrent, WriteSet writes) {
+    private boolean tryCopyRows(LayeredCursor records, Predicate<ByteSlice> isCurrent, WriteSet writes) {
         while (writes.getByteCount() <= MAX_WRITE_BYTES && records.next()) {
             if (!records.isDeletion() && isCurrent.test(records.getKey())) {
-                writes.put(Family.ROWS, records.getKey(), records.getValue());
+                writes.put(Family.ROWS, records.getKey().toByteArray(), valueCodes.decodeValue(records.getValue()));
             }
         }
         return writes.getByteCount() <= MAX_WRITE_BYTES;

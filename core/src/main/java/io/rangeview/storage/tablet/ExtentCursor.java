@@ -25,6 +25,7 @@ final class ExtentCursor implements RecordCursor {
     /** The bytes of the extent from {@code windowStart} to {@code windowEnd}, at {@code windowOffset}. */
     private byte[] window = NO_BYTES;
 
+    private boolean ownsWindow;
     private int windowOffset;
     private int windowStart;
     private int windowEnd;
@@ -64,13 +65,14 @@ final class ExtentCursor implements RecordCursor {
     /** Gives it all blocks of the extent. */
     void setContent(byte[] content) {
         window = content;
-        windowEnd = content.length;
+        windowEnd = extent.getLocation().dataBytes();
     }
 
     @Override
     public boolean next() {
         while (remainingRecordCount <= 0) {
             if (nextBlock < firstBlock || nextBlock > lastBlock) {
+                releaseWindow();
                 return false;
             }
             enterBlock(nextBlock);
@@ -107,12 +109,19 @@ final class ExtentCursor implements RecordCursor {
             readWindow(blockIndex);
         }
         int arrayOffset = windowOffset + blockStart - windowStart;
-        extent.verifyBlock(blockIndex, window, arrayOffset);
+        extent.verifyBytes(blockStart, index.getBlockLength(blockIndex), window, arrayOffset);
         block.setBytes(window, arrayOffset, index.getBlockLength(blockIndex));
         int startRecord = blockIndex == firstBlock ? block.findRecord(scan.start()) : 0;
         int endRecord = blockIndex == lastBlock ? block.findRecord(scan.end()) : block.getRecordCount();
         nextRecord = scan.isReversed() ? endRecord - 1 : startRecord;
         remainingRecordCount = endRecord - startRecord;
+    }
+
+    private void releaseWindow() {
+        if (ownsWindow) {
+            extent.getWindowBuffers().releaseBuffer(window);
+            ownsWindow = false;
+        }
     }
 
     private void readWindow(int blockIndex) {
@@ -127,7 +136,11 @@ final class ExtentCursor implements RecordCursor {
             length += index.getBlockLength(next);
             farthestBlock = next;
         }
-        window = window.length < length ? new byte[length] : window;
+        if (!ownsWindow || window.length < length) {
+            releaseWindow();
+            window = scan.isBulkScan() ? extent.getWindowBuffers().acquireBuffer(length) : new byte[length];
+            ownsWindow = true;
+        }
         windowStart = index.getBlockStart(Math.min(blockIndex, farthestBlock));
         // A failed read leaves no window.
         windowEnd = windowStart;

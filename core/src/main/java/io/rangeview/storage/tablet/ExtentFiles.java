@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * The files {@code tablets-N} of one store, numbered from 0. Thread-safe.
@@ -23,6 +24,8 @@ import java.util.random.RandomGenerator;
  * seldom wait for the file system to allocate. Zones without an extent are returned, apart from a spare for the next merges.
  */
 final class ExtentFiles implements AutoCloseable {
+    static final String FILE_NAME_PREFIX = "tablets-";
+
     private static final int INDEXES_PER_BATCH = 256;
 
     /** {@code zones} are those that may have disk space. */
@@ -31,6 +34,8 @@ final class ExtentFiles implements AutoCloseable {
     private final BlockDirectory directory;
     private final TabletOptions options;
     private final WindowBuffers windowBuffers = new WindowBuffers();
+    private final ValueCodes valueCodes = new ValueCodes();
+    private final IndexCache indexCache;
     private final AtomicLong diskBytes = new AtomicLong();
 
     // The monitor guards the other fields.
@@ -45,11 +50,12 @@ final class ExtentFiles implements AutoCloseable {
         this.directory = directory;
         this.options = options;
         this.random = random;
+        this.indexCache = new IndexCache(options.indexCacheBytes());
         this.allocator = new ExtentAllocator(options.fileBytes());
     }
 
     static String getFileName(int fileNumber) {
-        return "tablets-" + fileNumber;
+        return FILE_NAME_PREFIX + fileNumber;
     }
 
     BlockDirectory getDirectory() {
@@ -58,6 +64,14 @@ final class ExtentFiles implements AutoCloseable {
 
     TabletOptions getOptions() {
         return options;
+    }
+
+    ValueCodes getValueCodes() {
+        return valueCodes;
+    }
+
+    IndexCache getIndexCache() {
+        return indexCache;
     }
 
     WindowBuffers getWindowBuffers() {
@@ -76,26 +90,18 @@ final class ExtentFiles implements AutoCloseable {
         }
     }
 
-    /** Takes the space of the committed extents, and reads their indexes. */
+    /** Takes the space of the committed extents, and reads as many indexes as the cache holds. */
     synchronized Map<ExtentLocation, Extent> openExtents(List<ExtentLocation> locations) {
+        checkFilesExist(locations.stream()
+                .mapToInt(location -> location.fileNumber() + 1)
+                .max()
+                .orElse(0));
         Map<ExtentLocation, Extent> extents = new HashMap<>();
-        for (int start = 0; start < locations.size(); start += INDEXES_PER_BATCH) {
-            List<ExtentLocation> batch =
-                    locations.subList(start, Math.min(locations.size(), start + INDEXES_PER_BATCH));
-            List<BlockRead> reads = batch.stream().map(this::reserveExtent).toList();
-            directory.readBlocks(reads);
-            for (int index = 0; index < batch.size(); index++) {
-                ExtentLocation location = batch.get(index);
-                byte[] bytes = Arrays.copyOf(reads.get(index).output(), location.indexBytes());
-                boolean isIntact = location.hasValidChecksum(bytes, 0, bytes.length, location.dataBytes());
-                extents.put(
-                        location,
-                        new Extent(
-                                location,
-                                isIntact ? new ExtentIndex(bytes) : null,
-                                reads.get(index).file(),
-                                directory.getPath()));
-            }
+        locations.forEach(location -> extents.put(location, reserveExtent(location)));
+        // The segments come last, and every read needs them.
+        List<Extent> loadOrder = locations.reversed().stream().map(extents::get).toList();
+        for (int start = 0; start < loadOrder.size() && !indexCache.isFull(); start += INDEXES_PER_BATCH) {
+            loadIndexes(loadOrder.subList(start, Math.min(loadOrder.size(), start + INDEXES_PER_BATCH)));
         }
         return extents;
     }
@@ -115,7 +121,7 @@ final class ExtentFiles implements AutoCloseable {
             location.writeChecksum(bytes, index.getBlockStart(blockIndex), index.getBlockLength(blockIndex));
         }
         location.writeChecksum(bytes, dataBytes, indexBytes);
-        var extent = new Extent(location, index, file, directory.getPath());
+        var extent = new Extent(location, file, this);
         try {
             file.writeBytes(location.offset(), bytes, byteCount);
         } catch (RuntimeException exception) {
@@ -125,6 +131,7 @@ final class ExtentFiles implements AutoCloseable {
         synchronized (this) {
             unsyncedFileNumbers.set(location.fileNumber());
         }
+        indexCache.addIndex(extent, index);
         return extent;
     }
 
@@ -148,6 +155,7 @@ final class ExtentFiles implements AutoCloseable {
 
     /** Nothing may read {@code extent} any more, and no descriptor may name it. */
     synchronized void freeExtent(Extent extent) {
+        indexCache.removeIndex(extent);
         allocator.freeSpan(getSpan(extent.getLocation()));
     }
 
@@ -172,13 +180,7 @@ final class ExtentFiles implements AutoCloseable {
 
     /** @throws CorruptionException if an open file has been deleted from the directory */
     synchronized void checkFilesExist() {
-        Set<String> names = new HashSet<>(directory.listFiles());
-        for (int number = 0; number < files.size(); number++) {
-            if (!names.contains(getFileName(number))) {
-                throw new CorruptionException(directory.getPath().resolve(getFileName(number)) + " is missing")
-                        .confineToStore(directory.getPath());
-            }
-        }
+        checkFilesExist(files.size());
     }
 
     /** Never blocks. */
@@ -195,20 +197,38 @@ final class ExtentFiles implements AutoCloseable {
         return new Span(location.fileNumber(), location.offset(), location.getByteCount());
     }
 
-    /** Returns the read of the extent's index. */
-    private BlockRead reserveExtent(ExtentLocation location) {
+    private void checkFilesExist(int fileCount) {
+        Set<String> names = new HashSet<>(directory.listFiles());
+        List<String> missingNames = IntStream.range(0, fileCount)
+                .mapToObj(ExtentFiles::getFileName)
+                .filter(name -> !names.contains(name))
+                .toList();
+        if (!missingNames.isEmpty()) {
+            throw new CorruptionException(directory.getPath().resolve(missingNames.getFirst()) + " is missing")
+                    .confineToStore(directory.getPath())
+                    .confineToTableFiles(missingNames);
+        }
+    }
+
+    private Extent reserveExtent(ExtentLocation location) {
         if (!allocator.tryReserveSpan(getSpan(location))) {
             throw new CorruptionException(directory.getPath().resolve(getFileName(location.fileNumber()))
-                            + " is missing, or has no space for " + location)
+                            + " has no space for " + location)
                     .confineToStore(directory.getPath());
         }
-        byte[] bytes = new byte[BlockFile.roundUpToPages(location.indexBytes())];
-        return new BlockRead(
-                files.get(location.fileNumber()).blocks(),
-                location.offset() + location.dataBytes(),
-                bytes.length,
-                bytes,
-                0);
+        return new Extent(location, files.get(location.fileNumber()).blocks(), this);
+    }
+
+    private void loadIndexes(List<Extent> extents) {
+        List<BlockRead> reads = extents.stream().map(Extent::planIndexRead).toList();
+        try {
+            directory.readBlocks(reads);
+            for (int index = 0; index < reads.size(); index++) {
+                var _ = extents.get(index).cacheIndex(reads.get(index).output());
+            }
+        } catch (CorruptionException _) {
+            // The first read of that extent reports it. The store still opens, so that its other rows can be salvaged.
+        }
     }
 
     private Span allocateSpan(int byteCount) {

@@ -13,7 +13,7 @@ import org.agrona.collections.LongArrayList;
  * <pre>
  * checksum (4 bytes), block count (4), record count (4), deletion count (4)
  * for each block: the end of its bytes (4), the end of its separator (4)
- * separators, and perhaps a {@link BloomFilter}
+ * separators, and a {@link BloomFilter}
  * </pre>
  *
  * A block's separator is the shortest key above those of the earlier blocks that is not above its own first one.
@@ -45,18 +45,16 @@ final class ExtentIndex {
             ByteWriter separators,
             LongArrayList keyHashes,
             int deletionCount,
-            boolean hasFilter) {
+            int filterBits) {
         writer.writeInt(0)
                 .writeInt(entries.size() / 2)
                 .writeInt(keyHashes.size())
                 .writeInt(deletionCount);
         entries.forEachInt(writer::writeInt);
         writer.writeRaw(separators.getArray(), 0, separators.getLength());
-        if (hasFilter) {
-            byte[] filter = new byte[BloomFilter.computeByteCount(keyHashes.size())];
-            keyHashes.forEachLong(hash -> BloomFilter.addHash(filter, 0, filter.length, hash));
-            writer.writeRaw(filter);
-        }
+        byte[] filter = new byte[BloomFilter.computeByteCount(keyHashes.size(), filterBits)];
+        keyHashes.forEachLong(hash -> BloomFilter.addHash(filter, 0, filter.length, hash));
+        writer.writeRaw(filter);
     }
 
     int getBlockCount() {
@@ -82,8 +80,7 @@ final class ExtentIndex {
     }
 
     boolean mayContainHash(long keyHash) {
-        return filterOffset == bytes.length
-                || BloomFilter.mayContainHash(bytes, filterOffset, bytes.length - filterOffset, keyHash);
+        return BloomFilter.mayContainHash(bytes, filterOffset, bytes.length - filterOffset, keyHash);
     }
 
     /** Returns the only block that can have {@code key}. */

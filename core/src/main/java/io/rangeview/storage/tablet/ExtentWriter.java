@@ -37,7 +37,7 @@ final class ExtentWriter {
     private int lastKeyLength;
     private int blockStart;
     private int deletionCount;
-    private boolean hasFilters = true;
+    private int filterBits = TabletOptions.CHANGE_FILTER_BITS;
 
     /** {@code pacer} gets the number of bytes that are written next, and may block. */
     ExtentWriter(ExtentFiles files, LongConsumer pacer) {
@@ -46,8 +46,8 @@ final class ExtentWriter {
     }
 
     /** Sets the usual size of a block. Each extent ends with the first block that reaches {@code extentBytes}. */
-    void setLayout(int usualBlockBytes, int extentBytes, boolean usesFilters) {
-        hasFilters = usesFilters;
+    void setLayout(int usualBlockBytes, int extentBytes, int filterBitsPerKey) {
+        filterBits = filterBitsPerKey;
         blockBytes = usualBlockBytes;
         maxExtentBytes = extentBytes;
     }
@@ -78,7 +78,7 @@ final class ExtentWriter {
         } else {
             output.writeRaw(value.getArray(), value.getOffset(), value.getLength());
         }
-        keyHashes.addLong(hasFilters ? BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength()) : 0);
+        keyHashes.addLong(BloomFilter.hashKey(key.getArray(), key.getOffset(), key.getLength()));
     }
 
     /** Continues with a stored extent, which {@link #discardExtents} does not free. */
@@ -161,7 +161,7 @@ final class ExtentWriter {
     private void writeExtent() {
         byte[] lastKey = Arrays.copyOfRange(output.getArray(), lastKeyOffset, lastKeyOffset + lastKeyLength);
         int dataBytes = output.getLength();
-        ExtentIndex.writeIndex(output, indexEntries, separators, keyHashes, deletionCount, hasFilters);
+        ExtentIndex.writeIndex(output, indexEntries, separators, keyHashes, deletionCount, filterBits);
         int indexBytes = output.getLength() - dataBytes;
         writePadding(0);
         pacer.accept(output.getLength());

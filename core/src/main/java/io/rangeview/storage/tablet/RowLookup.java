@@ -26,9 +26,10 @@ final class RowLookup {
     private boolean isFinished;
     private byte @Nullable [] value;
 
-    // The block that has to be read from the disk.
+    // The block or index that has to be read from the disk.
     private @Nullable Extent awaitedExtent;
-    private int awaitedBlock;
+    private int awaitedOffset;
+    private int awaitedLength;
 
     /** {@code key} is in {@link TabletSet#getAllKeys}. */
     RowLookup(TabletSet set, byte[] key) {
@@ -75,7 +76,7 @@ final class RowLookup {
             result.setValue(keyIndex, value);
             return;
         }
-        requireNonNull(awaitedExtent).queueBlockRead(awaitedBlock, new BlockFile.ReadCallback() {
+        requireNonNull(awaitedExtent).queueRead(awaitedOffset, awaitedLength, new BlockFile.ReadCallback() {
             @Override
             public void handleBytes(byte[] bytes) {
                 try {
@@ -94,17 +95,28 @@ final class RowLookup {
         });
     }
 
-    /** Returns false if the search awaits a block. */
+    /** Returns false if the search awaits a read. */
     private boolean searchIndexes() {
-        while (!isFinished) {
+        while (!isFinished && awaitedExtent == null) {
             Extent extent = findNextExtent();
-            if (extent != null && extent.getIndex().mayContainHash(keyHash)) {
-                awaitedExtent = extent;
-                awaitedBlock = extent.getIndex().findBlock(key);
-                return false;
+            if (extent != null) {
+                searchIndex(extent, extent.findCachedIndex());
             }
         }
-        return true;
+        return isFinished;
+    }
+
+    private void searchIndex(Extent extent, @Nullable ExtentIndex index) {
+        if (index == null) {
+            awaitedExtent = extent;
+            awaitedOffset = extent.getLocation().dataBytes();
+            awaitedLength = extent.getByteCount() - awaitedOffset;
+        } else if (index.mayContainHash(keyHash)) {
+            int blockIndex = index.findBlock(key);
+            awaitedExtent = extent;
+            awaitedOffset = index.getBlockStart(blockIndex);
+            awaitedLength = index.getBlockLength(blockIndex);
+        }
     }
 
     private @Nullable Extent findNextExtent() {
@@ -122,20 +134,23 @@ final class RowLookup {
     }
 
     private BlockRead planRead() {
-        Extent extent = requireNonNull(awaitedExtent);
-        int length = extent.getIndex().getBlockLength(awaitedBlock);
-        return extent.planRead(extent.getIndex().getBlockStart(awaitedBlock), length, new byte[length], 0);
+        return requireNonNull(awaitedExtent).planRead(awaitedOffset, awaitedLength, new byte[awaitedLength], 0);
     }
 
     private void searchAwaitedBlock(byte[] bytes) {
         Extent extent = requireNonNull(awaitedExtent);
-        extent.verifyBlock(awaitedBlock, bytes, 0);
-        block.setBytes(bytes, 0, extent.getIndex().getBlockLength(awaitedBlock));
+        awaitedExtent = null;
+        if (awaitedOffset == extent.getLocation().dataBytes()) {
+            searchIndex(extent, extent.cacheIndex(bytes));
+            return;
+        }
+        extent.verifyBytes(awaitedOffset, awaitedLength, bytes, 0);
+        block.setBytes(bytes, 0, awaitedLength);
         if (block.tryMoveToKey(key)) {
             isFinished = true;
             value = block.isDeletion()
                     ? null
-                    : block.getValue(new ByteSlice(bytes)).toByteArray();
+                    : extent.getValueCodes().decodeValue(block.getValue(new ByteSlice(bytes)));
         }
     }
 }

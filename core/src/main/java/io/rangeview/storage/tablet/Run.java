@@ -26,7 +26,11 @@ record Run(long number, List<KeyRange> deletions, List<Segment> segments, KeyHea
         int index = heads.findIndex(key);
         Segment segment = index < segments.size() ? segments.get(index) : null;
         // Otherwise its filter rejects a key before its first, with fewer cache misses.
-        return segment == null || segment.extent().hasIndex() || segment.keys().contains(key) ? segment : null;
+        return segment == null
+                        || segment.extent().isIndexCached()
+                        || segment.keys().contains(key)
+                ? segment
+                : null;
     }
 
     boolean isInDeletedRange(byte[] key) {

@@ -17,16 +17,18 @@ final class RunWriter {
     private static final int MAX_SIZE_RATIO = 2;
 
     /** The absorbed runs take at most this fraction of the size of all runs. */
-    private static final int MAX_ABSORBED_DIVISOR = 8;
+    private static final int MAX_ABSORBED_DIVISOR = 16;
 
     private final TabletOptions options;
     private final ExtentWriter writer;
+    private final ValueEncoder encoder;
 
     RunWriter(ExtentFiles files, TabletOptions options, LongConsumer pacer) {
         this.options = options;
+        this.encoder = new ValueEncoder(files.getValueCodes());
         this.writer = new ExtentWriter(files, pacer);
         // A read needs few rows of a segment, so it has the smallest blocks.
-        writer.setLayout(BlockFile.PAGE_BYTES, options.getSegmentBytes(), true);
+        writer.setLayout(BlockFile.PAGE_BYTES, options.getSegmentBytes(), TabletOptions.CHANGE_FILTER_BITS);
     }
 
     /** Returns about the most disk space that a checkpoint of {@code byteCount} takes, with its padding and the runs that it absorbs. */
@@ -53,7 +55,9 @@ final class RunWriter {
             try (CheckpointSource.RecordCursor newRecords = source.openChangedRecords(Family.ROWS, keys)) {
                 var records = new LayeredCursor(
                         new Scan(keys.start(), keys.end(), false, true), LayeredCursor.CursorOpener.STREAMING);
-                records.addNewestLayer(newRecords, SortedRanges.listOverlapping(sourceDeletions, each -> each, keys));
+                records.addNewestLayer(
+                        encoder.encodeValues(newRecords),
+                        SortedRanges.listOverlapping(sourceDeletions, each -> each, keys));
                 set.getRuns().subList(0, runCount).forEach(records::addRun);
                 while (records.next()) {
                     writer.addRecord(records.getKey(), records.isDeletion() ? null : records.getValue());

@@ -7,16 +7,25 @@ import java.util.Map;
 
 /** The segments that the merger is passing through. Each has a small part of many tablets, and is read only once. Not thread-safe. */
 final class SegmentCache {
-    private static final int MAX_BYTES = 6 << 20;
+    private static final int MAX_BYTES = 8 << 20;
 
     private final Map<Segment, byte[]> contentsBySegment = new LinkedHashMap<>();
+    private final WindowBuffers buffers;
     private long byteCount;
 
-    /** Drops the segments that do not overlap {@code keys}. */
+    SegmentCache(WindowBuffers buffers) {
+        this.buffers = buffers;
+    }
+
+    /** Drops the segments that do not overlap {@code keys}. No earlier cursor may be used afterwards. */
     void retainSegments(KeyRange keys) {
-        contentsBySegment
-                .keySet()
-                .removeIf(segment -> segment.keys().intersect(keys).isEmpty());
+        contentsBySegment.entrySet().removeIf(entry -> {
+            boolean isPassed = entry.getKey().keys().intersect(keys).isEmpty();
+            if (isPassed) {
+                buffers.releaseBuffer(entry.getValue());
+            }
+            return isPassed;
+        });
         byteCount = contentsBySegment.values().stream()
                 .mapToLong(content -> content.length)
                 .sum();
@@ -33,10 +42,10 @@ final class SegmentCache {
         byte[] content = contentsBySegment.get(segment);
         int dataBytes = extent.getLocation().dataBytes();
         if (content == null && byteCount + dataBytes <= MAX_BYTES) {
-            content = new byte[dataBytes];
+            content = buffers.acquireBuffer(dataBytes);
             extent.readBytes(0, content, dataBytes);
             contentsBySegment.put(segment, content);
-            byteCount += dataBytes;
+            byteCount += content.length;
         }
         var cursor = new ExtentCursor(extent, scan);
         if (content != null) {

@@ -19,6 +19,7 @@ final class TabletBulkWriter implements BulkWriter {
     private final BulkWriteTarget target;
     private final ExtentFiles files;
     private final ExtentWriter segmentWriter;
+    private final ValueEncoder encoder;
     private final Consumer<List<Segment>> runCommitter;
     private final WriteSet bufferedRows = new WriteSet();
     private boolean writesRun;
@@ -34,6 +35,7 @@ final class TabletBulkWriter implements BulkWriter {
         this.wrappedWriter = wrappedWriter;
         this.target = target;
         this.files = files;
+        this.encoder = new ValueEncoder(files.getValueCodes());
         this.segmentWriter = segmentWriter;
         this.runCommitter = runCommitter;
     }
@@ -41,7 +43,7 @@ final class TabletBulkWriter implements BulkWriter {
     @Override
     public void addRow(byte[] key, byte[] record) {
         if (writesRun) {
-            segmentWriter.addRecord(new ByteSlice(key), new ByteSlice(record));
+            segmentWriter.addRecord(new ByteSlice(key), encoder.encodeValue(new ByteSlice(record)));
             return;
         }
         bufferedRows.put(Family.ROWS, key, record);

@@ -24,8 +24,8 @@ final class TabletChange {
     private final Map<Extent, Segment> removedExtents = new LinkedHashMap<>();
     private final List<Extent> addedExtents = new ArrayList<>();
 
-    TabletChange(TabletSet oldSet, TabletSet newSet) {
-        putDescriptor(TabletDescriptors.encodeHeader(newSet.getLastRunNumber()));
+    TabletChange(TabletSet oldSet, TabletSet newSet, ValueCodes valueCodes) {
+        putDescriptor(TabletDescriptors.encodeHeader(newSet.getLastRunNumber(), valueCodes));
         List<Segment> newExtents = new ArrayList<>();
         compareLists(
                 oldSet.getTablets(),

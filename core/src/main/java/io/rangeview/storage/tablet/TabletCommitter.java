@@ -139,7 +139,7 @@ final class TabletCommitter {
     private void commitSet(TabletSet set, long flushNumber, long epoch, Consumer<TabletChange> descriptorWriter) {
         Version previous = current;
         long number = previous.pin().getVersion() + 1;
-        var change = new TabletChange(storedSet, set);
+        var change = new TabletChange(storedSet, set, files.getValueCodes());
         files.syncExtents();
         var version = new Version(versions.createVersion(number, set, change.listAddedExtents()), flushNumber, epoch);
         next = flushNumber == previous.flushNumber() ? null : version;

@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  * A {@link TabletSet} as records of the wrapped tier's {@link Family#ROWS}. Each key starts with FF FE, above the keys of all tables:
  *
  * <pre>
- * 0                          format version, last run number
+ * 0                          format version, last run number, {@link ValueCodes}
  * 1, start key               a tablet: end key, run number, main extent, delta extents, bytes of delta extents written
  * 2, run number, start key   a range deletion: end key
  * 3, run number, start key   a segment: end key, extent
  * </pre>
  */
 final class TabletDescriptors {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final byte[] PREFIX = {(byte) 0xFF, (byte) 0xFE};
     private static final int HEADER = 0;
     private static final int TABLET = 1;
@@ -87,6 +87,7 @@ final class TabletDescriptors {
                 int type = key.readByte();
                 if (type == HEADER) {
                     lastRunNumber = readHeader(value, storeDirectory);
+                    files.getValueCodes().readFrom(value);
                 } else if (type == TABLET) {
                     tabletFactories.add(readTablet(readKeys(key, value), value, locations));
                 } else {
@@ -108,13 +109,10 @@ final class TabletDescriptors {
                 lastRunNumber);
     }
 
-    static Descriptor encodeHeader(long lastRunNumber) {
-        return new Descriptor(
-                startKey(HEADER).toByteArray(),
-                new ByteWriter()
-                        .writeVarLong(FORMAT_VERSION)
-                        .writeVarLong(lastRunNumber)
-                        .toByteArray());
+    static Descriptor encodeHeader(long lastRunNumber, ValueCodes valueCodes) {
+        ByteWriter value = new ByteWriter().writeVarLong(FORMAT_VERSION).writeVarLong(lastRunNumber);
+        valueCodes.writeTo(value);
+        return new Descriptor(startKey(HEADER).toByteArray(), value.toByteArray());
     }
 
     static Descriptor encodeTablet(Tablet tablet) {

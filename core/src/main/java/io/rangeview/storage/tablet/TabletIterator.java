@@ -2,10 +2,12 @@ package io.rangeview.storage.tablet;
 
 import io.rangeview.codec.ByteReader;
 import io.rangeview.codec.ByteSlice;
+import io.rangeview.codec.ByteWriter;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Scan;
 import io.rangeview.storage.StorageException;
 import io.rangeview.storage.StoreIterator;
+import io.rangeview.storage.io.BlockFile;
 import io.rangeview.storage.io.BlockRead;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,20 +15,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the rows of a pinned set, one <em>window</em> after the other. That is a key interval within a tablet, whose blocks in all
- * extents and runs are read together. So a page usually waits for the disk once. Each window is larger than the last.
+ * extents and runs are read together. So a page usually waits for the disk once. Each window fits the expected rows, or else is larger than the last.
  */
 final class TabletIterator implements StoreIterator {
     /** The runs and the delta extents get a smaller window than the main extent. It matters only if they have most of the rows. */
     private static final int CHANGE_WINDOW_DIVISOR = 2;
 
-    private static final byte[] NO_BUFFER = {};
+    private static final int MIN_CHANGE_WINDOW_BYTES = 3 * BlockFile.PAGE_BYTES;
+
+    /** A window has this many rows of the main extent beyond the expected ones, and a sixteenth of those, in case some are deleted. */
+    private static final int EXTRA_ROW_COUNT = 4;
+
+    private static final int EXTRA_ROW_DIVISOR = 16;
 
     private final TabletVersions.Pin pin;
     private final ExtentFiles files;
     private final List<ExtentCursor> cursors = new ArrayList<>();
+    private final ByteWriter valueBuffer = new ByteWriter(0);
+    private final ByteSlice decodedValue = new ByteSlice();
+    private boolean isValueDecoded;
+    private final List<byte[]> buffers = new ArrayList<>(1);
     private Scan remainingScan;
     private int windowBytes;
-    private byte[] buffer = NO_BUFFER;
+    private long expectedRowCount;
+
+    /** Whether a window has been read since the last row. */
+    private boolean lacksRows;
+
     private LayeredCursor records;
 
     /** After a failed read a layer has lost its position, so the iterator must not continue without it. */
@@ -69,28 +84,44 @@ final class TabletIterator implements StoreIterator {
 
     @Override
     public byte[] getValue() {
-        return records.getValue().toByteArray();
+        return getDecodedValue().toByteArray();
     }
 
     @Override
     public ByteReader borrowValue() {
-        ByteSlice value = records.getValue();
+        ByteSlice value = getDecodedValue();
         return new ByteReader(value.getArray(), value.getOffset(), value.getLength());
+    }
+
+    @Override
+    public void setExpectedRecordCount(long recordCount) {
+        expectedRowCount = recordCount;
     }
 
     @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            files.getWindowBuffers().releaseBuffer(buffer);
+            releaseBuffers();
             pin.releaseReference();
         }
     }
 
+    private ByteSlice getDecodedValue() {
+        if (!isValueDecoded) {
+            files.getValueCodes().decodeValue(records.getValue(), valueBuffer, decodedValue);
+            isValueDecoded = true;
+        }
+        return decodedValue;
+    }
+
     private boolean moveToNextRow() {
+        isValueDecoded = false;
         while (true) {
             while (records.next()) {
                 if (!records.isDeletion()) {
+                    expectedRowCount--;
+                    lacksRows = false;
                     return true;
                 }
             }
@@ -105,26 +136,45 @@ final class TabletIterator implements StoreIterator {
         TabletSet set = pin.getSet();
         Tablet tablet = set.findFirstTablet(remainingScan);
         Scan window = selectWindow(set, tablet);
+        releaseBuffers();
         cursors.clear();
         records = set.openUnmergedRecords(tablet, window, this::openCursor);
         tablet.addExtentsTo(records);
-        int byteCount =
-                cursors.stream().mapToInt(ExtentCursor::countScannedBytes).sum();
-        if (buffer.length < byteCount) {
-            files.getWindowBuffers().releaseBuffer(buffer);
-            buffer = files.getWindowBuffers().acquireBuffer(byteCount);
-        }
-        List<BlockRead> reads = new ArrayList<>(cursors.size());
-        int offset = 0;
-        for (ExtentCursor cursor : cursors) {
-            reads.add(cursor.planRead(buffer, offset));
-            offset += cursor.countScannedBytes();
-        }
-        files.getDirectory().readBlocks(reads);
+        files.getDirectory().readBlocks(planReads());
         remainingScan = window.isReversed()
                 ? remainingScan.withBounds(remainingScan.start(), window.start())
                 : remainingScan.withBounds(window.end(), remainingScan.end());
+        lacksRows = true;
         windowBytes = Math.min(2 * windowBytes, ExtentCursor.MAX_WINDOW_BYTES);
+    }
+
+    private List<BlockRead> planReads() {
+        List<BlockRead> reads = new ArrayList<>(cursors.size());
+        int offset = 0;
+        for (ExtentCursor cursor : cursors) {
+            int byteCount = cursor.countScannedBytes();
+            if (buffers.isEmpty() || byteCount > buffers.getLast().length - offset) {
+                buffers.add(files.getWindowBuffers().acquireBuffer(byteCount));
+                offset = 0;
+            }
+            reads.add(cursor.planRead(buffers.getLast(), offset));
+            offset += byteCount;
+        }
+        return reads;
+    }
+
+    private void releaseBuffers() {
+        buffers.forEach(files.getWindowBuffers()::releaseBuffer);
+        buffers.clear();
+    }
+
+    /** Returns the size of the blocks of {@code main} that have the expected rows, wherever in a block they start. */
+    private int estimateExpectedBytes(Extent main, ExtentIndex index) {
+        long rowCount = Math.min(expectedRowCount, index.getRecordCount());
+        rowCount += rowCount / EXTRA_ROW_DIVISOR + EXTRA_ROW_COUNT;
+        long dataBytes = main.getLocation().dataBytes();
+        long byteCount = rowCount * dataBytes / index.getRecordCount() + 3 * dataBytes / index.getBlockCount() / 2;
+        return (int) Math.min(byteCount, ExtentCursor.MAX_WINDOW_BYTES);
     }
 
     private ExtentCursor openCursor(Segment segment, Scan scan) {
@@ -135,9 +185,16 @@ final class TabletIterator implements StoreIterator {
 
     private Scan selectWindow(TabletSet set, Tablet tablet) {
         KeyRange keys = tablet.keys().intersect(new KeyRange(remainingScan.start(), remainingScan.end()));
-        keys = limitWindow(keys, tablet.main(), windowBytes);
+        Extent main = tablet.main();
+        ExtentIndex index = main == null ? null : main.findIntactIndex();
+        // After a window of deleted rows, the number of the expected ones says nothing.
+        if (expectedRowCount > 0 && !lacksRows && main != null && index != null) {
+            windowBytes = estimateExpectedBytes(main, index);
+        }
+        keys = limitWindow(keys, main, windowBytes);
+        int changeWindowBytes = Math.max(windowBytes / CHANGE_WINDOW_DIVISOR, MIN_CHANGE_WINDOW_BYTES);
         for (Extent delta : tablet.deltas()) {
-            keys = limitWindow(keys, delta, windowBytes / CHANGE_WINDOW_DIVISOR);
+            keys = limitWindow(keys, delta, changeWindowBytes);
         }
         for (Run run : set.listUnmergedRuns(tablet)) {
             List<Segment> segments = run.listSegments(keys);
@@ -148,16 +205,15 @@ final class TabletIterator implements StoreIterator {
                         ? keys.withStart(excludedKeys.end())
                         : keys.withEnd(excludedKeys.start());
             }
-            for (int index = 0; index < Math.min(2, segments.size()); index++) {
-                keys = limitWindow(keys, segments.get(index).extent(), windowBytes / CHANGE_WINDOW_DIVISOR);
+            for (Segment segment : segments.subList(0, Math.min(2, segments.size()))) {
+                keys = limitWindow(keys, segment.extent(), changeWindowBytes);
             }
         }
         return remainingScan.withBounds(keys.start(), keys.end());
     }
 
     private KeyRange limitWindow(KeyRange keys, @Nullable Extent extent, int maxBytes) {
-        return extent == null || !extent.hasIndex()
-                ? keys
-                : extent.getIndex().limitKeys(keys, remainingScan.isReversed(), maxBytes);
+        ExtentIndex index = extent == null ? null : extent.findIntactIndex();
+        return index == null ? keys : index.limitKeys(keys, remainingScan.isReversed(), maxBytes);
     }
 }

@@ -42,7 +42,7 @@ final class TabletMerger {
     // The lock guards the other fields.
     private final ReentrantLock lock = new ReentrantLock(true);
     private final ExtentWriter writer;
-    private final SegmentCache segments = new SegmentCache();
+    private final SegmentCache segments;
     private final NavigableMap<byte[], Tablet> uncommittedTabletsByStart = new TreeMap<>(Arrays::compareUnsigned);
     private final Queue<byte[]> deletedTabletStarts = new ArrayDeque<>();
     private long uncommittedBytes;
@@ -61,6 +61,7 @@ final class TabletMerger {
         this.committer = committer;
         this.options = options;
         this.executor = executor;
+        this.segments = new SegmentCache(files.getWindowBuffers());
         this.writer = new ExtentWriter(files, pacer);
     }
 
@@ -149,7 +150,9 @@ final class TabletMerger {
             boolean isInTurn = index == NO_TABLET;
             index = isInTurn && set.getRunBytes() > options.computeRunBytes(set) ? findTabletInTurn(set) : index;
             if (index == NO_TABLET) {
-                segments.clearSegments();
+                if (set.getRuns().isEmpty()) {
+                    segments.clearSegments();
+                }
                 return false;
             }
             byte[] laterStart = uncommittedTabletsByStart.higherKey(

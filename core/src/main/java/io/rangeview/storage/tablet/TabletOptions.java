@@ -11,16 +11,28 @@ import io.rangeview.storage.io.BlockFile;
  * @param mergeBatchBytes how much the merger writes for one commit
  * @param fileBytes the size at which the next file starts; above the largest row
  * @param zoneBytes the unit in which disk space is taken and returned; a multiple of 4 KiB
+ * @param indexCacheBytes the heap for the indexes and filters. A row whose extent has none there takes a second read
  */
 public record TabletOptions(
-        int blockBytes, int tabletBytes, long runBytes, long mergeBatchBytes, long fileBytes, int zoneBytes) {
+        int blockBytes,
+        int tabletBytes,
+        long runBytes,
+        long mergeBatchBytes,
+        long fileBytes,
+        int zoneBytes,
+        long indexCacheBytes) {
+    /** For each key of a run or a delta extent. A read passes many of their filters, and each accepts 0.4% of the absent keys. */
+    static final int CHANGE_FILTER_BITS = 12;
+
     /** The runs that a read meets on average. More make merges cheaper, and each costs a page one more block. */
-    private static final int MEAN_RUN_COUNT = 6;
+    private static final int MEAN_RUN_COUNT = 12;
 
     /** Limits the runs of a small store to this fraction of it, for the disk space. */
-    private static final int MAX_RUN_DIVISOR = 4;
+    private static final int MAX_RUN_DIVISOR = 2;
 
-    /** A page of 120 rows of 400 bytes then takes one window. */
+    private static final int HEAP_BYTES_PER_INDEX_BYTE = 12;
+
+    /** For a scan that does not know how many rows it needs. */
     private static final int FIRST_WINDOW_BLOCK_COUNT = 4;
 
     public TabletOptions {
@@ -40,7 +52,7 @@ public record TabletOptions(
 
     /** Returns the options for rows that are read in pages. */
     public static TabletOptions forViewRows(long checkpointBytes) {
-        return create(16 << 10, MEAN_RUN_COUNT * checkpointBytes);
+        return create(8 << 10, MEAN_RUN_COUNT * checkpointBytes);
     }
 
     /** The size of a run's segments. Only a whole one is freed. */
@@ -48,9 +60,9 @@ public record TabletOptions(
         return tabletBytes / 4;
     }
 
-    /** Only then do main extents have filters, which save the read of an absent row. */
-    boolean isReadByKey() {
-        return blockBytes == BlockFile.PAGE_BYTES;
+    /** A main extent's filter only saves the read of an absent row, which is rare if the rows are read in pages. */
+    int getMainFilterBits() {
+        return blockBytes == BlockFile.PAGE_BYTES ? 10 : 6;
     }
 
     int getFirstWindowBytes() {
@@ -67,7 +79,7 @@ public record TabletOptions(
 
     /** Returns the free space that the files keep, for the next checkpoints and merges. Returning space blocks all reads of its file. */
     long computeSpareBytes(TabletSet set) {
-        return 2 * mergeBatchBytes + Math.min(runBytes, set.getMainBytes() / MAX_RUN_DIVISOR);
+        return 2 * mergeBatchBytes + Math.min(runBytes, set.getMainBytes() / MAX_RUN_DIVISOR) / 2;
     }
 
     /** Returns whether a merge may take {@code segment} as a main extent. */
@@ -80,6 +92,13 @@ public record TabletOptions(
     }
 
     private static TabletOptions create(int blockBytes, long runBytes) {
-        return new TabletOptions(blockBytes, 1 << 20, runBytes, 32 << 20, 1 << 30, 8 << 20);
+        return new TabletOptions(
+                blockBytes,
+                1 << 20,
+                runBytes,
+                32 << 20,
+                1 << 30,
+                8 << 20,
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_INDEX_BYTE);
     }
 }

@@ -11,8 +11,10 @@ import java.util.stream.Stream;
 
 /** Brings one tablet up to date with the runs of a pinned set. It may split the tablet, or join it with the next ones. */
 final class TabletRewrite {
-    /** The delta extents stay below this fraction of the main one, which bounds the space and what a page reads. */
-    private static final int MAX_DELTA_DIVISOR = 3;
+    /** The delta extents stay below this fraction of {@link #computeDeltaBudget}, which bounds the space and what a page reads. */
+    private static final int MAX_DELTA_DIVISOR = 2;
+
+    private static final double BUDGET_DEVIATION = 1.0 / 3;
 
     /** More delta extents are rewritten less often, and each costs a page one more block. */
     private static final int MAX_DELTA_COUNT = 4;
@@ -57,7 +59,8 @@ final class TabletRewrite {
         LayeredCursor changes = openUnmergedRecords(tablet, createScan(tablet));
         Extent main = tablet.main();
         if (main != null && changes.listRangeDeletions().isEmpty()) {
-            ChangeSize size = measureChanges(changes, main.getByteCount() / MAX_DELTA_DIVISOR);
+            ChangeSize size =
+                    measureChanges(changes, computeDeltaBudget(main) / MAX_DELTA_DIVISOR - tablet.getDeltaBytes());
             if (size.byteCount() == 0) {
                 return List.of(new Tablet(
                         tablet.keys(), set.getLastRunNumber(), main, tablet.deltas(), tablet.deltaWrittenBytes()));
@@ -93,7 +96,7 @@ final class TabletRewrite {
     private static ChangeSize measureChanges(LayeredCursor changes, long maxBytes) {
         long byteCount = 0;
         int deletionCount = 0;
-        while (byteCount <= maxBytes && changes.next()) {
+        while ((byteCount == 0 || byteCount <= maxBytes) && changes.next()) {
             byteCount += Integer.BYTES
                     + changes.getKey().getLength()
                     + (changes.isDeletion() ? 0 : changes.getValue().getLength());
@@ -123,16 +126,25 @@ final class TabletRewrite {
                 + tablet.deltas().stream()
                         .mapToInt(delta -> delta.getIndex().getDeletionCount())
                         .sum();
-        return tablet.getDeltaBytes() + changes.byteCount() <= main.getByteCount() / MAX_DELTA_DIVISOR
-                && tablet.deltaWrittenBytes() + writtenBytes <= main.getByteCount()
+        return tablet.getDeltaBytes() + changes.byteCount() <= computeDeltaBudget(main) / MAX_DELTA_DIVISOR
+                && tablet.deltaWrittenBytes() + writtenBytes <= computeDeltaBudget(main)
                 && deletionCount <= main.getIndex().getRecordCount() / MAX_DELETION_DIVISOR;
+    }
+
+    /**
+     * Returns about the size of {@code main}. With equal budgets, all main extents would be rewritten in the same round, which would need
+     * twice the mean bandwidth of the disk, and follow a peak of the used space.
+     */
+    private static long computeDeltaBudget(Extent main) {
+        double deviation = BUDGET_DEVIATION * main.getLocation().id() / Long.MAX_VALUE;
+        return (long) (main.getByteCount() * (1 + deviation));
     }
 
     private Tablet writeDelta(Tablet tablet, List<Extent> absorbedDeltas) {
         LayeredCursor records = openUnmergedRecords(tablet, createScan(tablet));
         absorbedDeltas.forEach(delta -> records.addExtent(new Segment(tablet.keys(), delta)));
         // A page has few of these records, and its first read should cover them wherever they start.
-        writer.setLayout(BlockFile.PAGE_BYTES, Integer.MAX_VALUE, true);
+        writer.setLayout(BlockFile.PAGE_BYTES, Integer.MAX_VALUE, TabletOptions.CHANGE_FILTER_BITS);
         while (records.next()) {
             writer.addRecord(records.getKey(), records.isDeletion() ? null : records.getValue());
         }
@@ -172,7 +184,7 @@ final class TabletRewrite {
                 first.getMainBytes() > options.tabletBytes()
                         ? Math.min(options.tabletBytes(), (first.getMainBytes() + first.getDeltaBytes()) / 5 * 3)
                         : options.tabletBytes() / 2 * 3,
-                options.isReadByKey());
+                options.getMainFilterBits());
         for (Tablet tablet : tablets) {
             Scan remainingScan = createScan(tablet);
             for (Segment segment : listAdoptedSegments(tablet)) {
@@ -219,11 +231,15 @@ final class TabletRewrite {
                 .flatMap(run -> run.listSegments(tablet.keys()).stream())
                 .filter(segment -> options.isAdoptable(segment)
                         && isWithin(segment, tablet)
-                        && segment.extent().hasIndex()
-                        && segment.extent().getIndex().getDeletionCount() == 0
+                        && hasOnlyRows(segment.extent())
                         && isOnlyContent(segment, tablet))
                 .sorted(Comparator.comparing(segment -> segment.keys().start(), Arrays::compareUnsigned))
                 .toList();
+    }
+
+    private static boolean hasOnlyRows(Extent extent) {
+        ExtentIndex index = extent.findIntactIndex();
+        return index != null && index.getDeletionCount() == 0;
     }
 
     private boolean isOnlyContent(Segment segment, Tablet tablet) {

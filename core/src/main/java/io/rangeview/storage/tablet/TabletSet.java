@@ -136,22 +136,17 @@ final class TabletSet {
         return new TabletSet(newTablets, newRuns, lastRunNumber);
     }
 
-    /** Returns the extents and segments that overlap {@code keys}, except those with a damaged index. */
-    Stream<Extent> listReadableExtents(KeyRange keys) {
+    /** Returns the extents and segments that overlap {@code keys}. */
+    Stream<Extent> listExtents(KeyRange keys) {
         return Stream.concat(
                         listTablets(keys).stream().flatMap(Tablet::listExtents),
                         runs.stream().flatMap(run -> run.listSegments(keys).stream()))
-                .map(Segment::extent)
-                .filter(Extent::hasIndex);
+                .map(Segment::extent);
     }
 
-    /** Estimates the size of the blocks that have {@code keys}. */
+    /** Estimates the size of the blocks that have {@code keys}. Never blocks. */
     long estimateBytes(KeyRange keys) {
-        return listReadableExtents(keys)
-                .map(Extent::getIndex)
-                .mapToLong(index -> index.getBlockStart(index.findBlock(keys.end()) + 1)
-                        - index.getBlockStart(index.findBlock(keys.start())))
-                .sum();
+        return listExtents(keys).mapToLong(extent -> extent.estimateBytes(keys)).sum();
     }
 
     private static Run dropIncludedParts(Run run, List<Tablet> tablets) {

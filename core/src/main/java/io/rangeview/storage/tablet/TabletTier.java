@@ -38,7 +38,7 @@ public final class TabletTier implements DiskTier {
     private static final double GROWING_RUN_FRACTION = 0.6;
 
     /** Overwritten rows stay in the main extents until the delta extents reach this fraction of them. */
-    private static final int MAX_OVERWRITTEN_DIVISOR = 3;
+    private static final int MAX_OVERWRITTEN_DIVISOR = 2;
 
     private static final int TABLETS_PER_CHECK = 64;
 
@@ -86,19 +86,24 @@ public final class TabletTier implements DiskTier {
     }
 
     /** Returns whether one of {@link CorruptionException#getTableFileNames} is for {@link #planSalvage}. */
-    public static boolean isExtentName(String name) {
-        return name.startsWith(ExtentLocation.NAME_PREFIX);
+    public static boolean isSalvageableName(String name) {
+        return name.startsWith(ExtentLocation.NAME_PREFIX) || isFileName(name);
+    }
+
+    /** Returns whether {@code name} is that of a file of extents. If one is missing, the store opens only with an empty one in its place. */
+    public static boolean isFileName(String name) {
+        return name.startsWith(ExtentFiles.FILE_NAME_PREFIX);
     }
 
     /**
-     * Returns nothing if those extents are intact, or if their damage is too wide. No write may precede the result's.
+     * Returns nothing if the extents and files in {@code names} are intact. No write may precede the result's.
      *
-     * @throws CorruptionException if it meets further damage, or a read fails
+     * @throws CorruptionException if a read fails outside the named files
      */
-    public Optional<RowSalvage> planSalvage(List<String> extentNames) {
+    public Optional<RowSalvage> planSalvage(List<String> names) {
         TabletVersions.Pin pin = committer.pinSet();
         try {
-            return new DamageSearch(pin.getSet(), extentNames).planSalvage();
+            return new DamageSearch(pin.getSet(), files.getValueCodes(), names).planSalvage();
         } finally {
             pin.releaseReference();
         }
@@ -245,15 +250,16 @@ public final class TabletTier implements DiskTier {
     /** Its segments can become main extents. */
     private ExtentWriter createBulkSegmentWriter() {
         var writer = new ExtentWriter(files, runPacer);
-        writer.setLayout(options.blockBytes(), options.tabletBytes() / 4 * 3, true);
+        writer.setLayout(options.blockBytes(), options.tabletBytes() / 4 * 3, TabletOptions.CHANGE_FILTER_BITS);
         return writer;
     }
 
-    /** A scan finds those that were damaged at the start, unless a salvage has hidden them. */
+    /** A scan reads those that are not cached, unless a salvage has hidden them. */
     private long verifyIndexes(KeyRange keys) {
         TabletVersions.Pin pin = committer.pinSet();
         try {
-            List<Extent> extents = pin.getSet().listReadableExtents(keys).toList();
+            List<Extent> extents =
+                    pin.getSet().listExtents(keys).filter(Extent::isIndexCached).toList();
             extents.forEach(Extent::verifyStoredIndex);
             return extents.stream()
                     .mapToLong(extent ->

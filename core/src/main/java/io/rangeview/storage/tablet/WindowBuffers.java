@@ -3,9 +3,11 @@ package io.rangeview.storage.tablet;
 import java.util.Deque;
 import java.util.concurrent.LinkedBlockingDeque;
 
-/** The arrays into which scans read their blocks. They would be most of a page's garbage. Thread-safe. */
+/** The arrays into which scans and merges read their blocks. They would be most of a node's garbage, and survive collections. Thread-safe. */
 final class WindowBuffers {
-    private static final int BUFFER_BYTES = 192 << 10;
+    /** Fits the largest window of a cursor, and a segment with its last block. */
+    private static final int BUFFER_BYTES = ExtentCursor.MAX_WINDOW_BYTES + (16 << 10);
+
     private static final int MAX_IDLE_COUNT = 8;
 
     /** The last used comes first, because the processor may still have it cached. */

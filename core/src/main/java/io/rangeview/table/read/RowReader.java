@@ -69,6 +69,7 @@ public final class RowReader {
         try (StoreIterator iterator = request.subranges().isEmpty() || request.isReversed()
                 ? snapshot.openIterator(Family.ROWS, keys.start(), keys.end(), request.isReversed(), false)
                 : new SubrangeIterator(snapshot, request)) {
+            iterator.setExpectedRecordCount(request.rowLimit());
             ReadResult result = collectRows(
                     iterator,
                     new RowProjector(snapshot, request, meter),

@@ -65,6 +65,11 @@ record VisibleRowReader(StoreReader snapshot, ViewGenerations generations, Range
         }
 
         @Override
+        public void setExpectedRecordCount(long recordCount) {
+            rows.setExpectedRecordCount(recordCount);
+        }
+
+        @Override
         public long getDiskRecordCount() {
             return rows.getDiskRecordCount();
         }

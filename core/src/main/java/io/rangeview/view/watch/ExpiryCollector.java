@@ -72,6 +72,11 @@ record ExpiryCollector(StoreReader snapshot, PartitionWatch watch, boolean hasPa
         }
 
         @Override
+        public void setExpectedRecordCount(long recordCount) {
+            rows.setExpectedRecordCount(recordCount);
+        }
+
+        @Override
         public long getDiskRecordCount() {
             return rows.getDiskRecordCount();
         }

@@ -35,6 +35,7 @@ class BlockReaderTest {
         final byte[] content = new byte[PAGE_COUNT * PAGE_BYTES];
         volatile LongUnaryOperator resultFault = result -> result;
         BlockReader reader;
+        BlockDirectory files;
         BlockFile file;
 
         @TempDir
@@ -45,13 +46,13 @@ class BlockReaderTest {
         @BeforeEach
         void writeFile() {
             reader = openReader();
-            file = new DirectDirectory(directory, reader, new FileCalls() {
-                        @Override
-                        public long pread(MemorySegment callState, int descriptor, MemorySegment output, long offset) {
-                            return injectFault(super.pread(callState, descriptor, output, offset), output);
-                        }
-                    })
-                    .openFile("blocks");
+            files = new DirectDirectory(directory, reader, new FileCalls() {
+                @Override
+                public long pread(MemorySegment callState, int descriptor, MemorySegment output, long offset) {
+                    return injectFault(super.pread(callState, descriptor, output, offset), output);
+                }
+            });
+            file = files.openFile("blocks");
             random.nextBytes(content);
             file.allocateSpace(0, content.length);
             file.writeBytes(0, content, content.length);
@@ -66,12 +67,15 @@ class BlockReaderTest {
 
         @Test
         void readsManyBlocksOfAnySizeAtOnce() {
+            assertBlockingReads();
             assertRandomReads();
         }
 
         @Test
         void continuesShortReads() {
             resultFault = result -> result > PAGE_BYTES ? result / 2 + PAGE_BYTES / 4 : result;
+
+            assertBlockingReads();
 
             assertRandomReads();
         }
@@ -120,6 +124,18 @@ class BlockReaderTest {
         }
 
         @Test
+        void failsBlockingReadsAtAnErrorOfTheDevice() {
+            resultFault = _ -> -ReadError.EIO.getErrno();
+
+            assertThatThrownBy(this::assertBlockingReads)
+                    .isInstanceOfSatisfying(
+                            CorruptionException.class,
+                            damage -> assertThat(damage.getTableFileNames()).containsExactly("blocks"));
+            resultFault = result -> result;
+            assertBlockingReads();
+        }
+
+        @Test
         void failsAReadOfLessThanAPage() {
             resultFault = _ -> 512;
 
@@ -149,6 +165,21 @@ class BlockReaderTest {
             long faultyResult = resultFault.applyAsLong(result);
             output.asSlice(Math.max(0, faultyResult)).fill((byte) 0xDB);
             return faultyResult;
+        }
+
+        void assertBlockingReads() {
+            byte[] output = new byte[3 * content.length];
+            byte[] expectedOutput = new byte[output.length];
+            List<BlockRead> reads = new ArrayList<>();
+            for (int index = 0, outputOffset = 0; index < 150; index++) {
+                int pageCount = index == 100 ? PAGE_COUNT - 1 : random.nextInt(1, 4);
+                int offset = random.nextInt(PAGE_COUNT - pageCount + 1) * PAGE_BYTES;
+                reads.add(new BlockRead(file, offset, pageCount * PAGE_BYTES, output, outputOffset));
+                System.arraycopy(content, offset, expectedOutput, outputOffset, pageCount * PAGE_BYTES);
+                outputOffset += pageCount * PAGE_BYTES;
+            }
+            files.readBlocks(reads);
+            assertThat(output).isEqualTo(expectedOutput);
         }
 
         void assertRandomReads() {
@@ -205,7 +236,7 @@ class BlockReaderTest {
 
         @Override
         BlockReader openReader() {
-            return new AioBlockReader(new AioContext(AioBlockReader.SLOT_COUNT) {
+            return new AioBlockReader(slotCount -> new AioContext(slotCount) {
                 private final MemorySegment[] outputs = new MemorySegment[AioBlockReader.SLOT_COUNT];
 
                 @Override
@@ -238,6 +269,8 @@ class BlockReaderTest {
         @Test
         void repeatsPartialAndRefusedSubmissions() {
             submissionFault = number -> number % 3 == 1 ? -EAGAIN : 2;
+
+            assertBlockingReads();
 
             assertRandomReads();
         }

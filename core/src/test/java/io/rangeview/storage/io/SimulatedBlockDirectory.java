@@ -55,6 +55,7 @@ public final class SimulatedBlockDirectory implements BlockDirectory {
     private final Executor readExecutor;
     private final Map<String, SimulatedFile> filesByName = new TreeMap<>();
     private final Set<String> unsyncedNames = new HashSet<>();
+    private volatile long badSectorOffset = -1;
     private volatile Consumer<Operation> listener = _ -> {};
 
     /** {@code readExecutor} runs the queued reads. */
@@ -65,6 +66,11 @@ public final class SimulatedBlockDirectory implements BlockDirectory {
     /** Calls {@code newListener} before each operation. A {@link StorageException} from it fails the operation. */
     public void setListener(Consumer<Operation> newListener) {
         listener = newListener;
+    }
+
+    /** Makes each read of the page at {@code offset} fail, in all files. */
+    public void setBadSector(long offset) {
+        badSectorOffset = offset;
     }
 
     /** Returns what a restart after a power loss now might find: unsynced writes are dropped, torn and reordered. */
@@ -141,6 +147,9 @@ public final class SimulatedBlockDirectory implements BlockDirectory {
         public void readBytes(long offset, byte[] output, int length) {
             checkAlignment(offset, length);
             runOperation(Operation.READ, () -> {
+                if (offset <= badSectorOffset && badSectorOffset < offset + length) {
+                    throw new CorruptionException("bad sector at " + badSectorOffset).markAsReadError(null);
+                }
                 if (offset + length > content.size) {
                     throw new CorruptionException("the file ends at " + content.size + ", before " + (offset + length));
                 }

@@ -24,7 +24,8 @@ public final class SimulatedTablets {
                         16_384 << random.nextInt(5),
                         16_384 << random.nextInt(4),
                         256 << 20,
-                        64 << 10));
+                        64 << 10,
+                        1024 << random.nextInt(10)));
     }
 
     /** Stores the rows of {@code writes}. Those of a bulk write ascend. */

@@ -64,7 +64,15 @@ final class TabletCrashTest {
         // With the large batch, the merger goes round all tablets before it commits.
         long mergeBatchBytes = seed % 4 == 0 ? 4 << 20 : 48 << 10;
         fixture = new TabletFixture(
-                seed, new TabletOptions(4096, 32 << 10, 256 << 10, mergeBatchBytes, 256 << 10, 16 << 10));
+                seed,
+                new TabletOptions(
+                        4096,
+                        32 << 10,
+                        256 << 10,
+                        mergeBatchBytes,
+                        256 << 10,
+                        16 << 10,
+                        seed % 2 == 0 ? 1 << 30 : 2 << 10));
         random = fixture.random;
         watchOperations();
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -112,7 +120,7 @@ final class TabletCrashTest {
             if (random.nextInt(6) == 0) {
                 writes.delete(Family.ROWS, key);
             } else {
-                writes.put(Family.ROWS, key, fixture.drawBytes(random.nextInt(200) == 0 ? 9000 : random.nextInt(400)));
+                writes.put(Family.ROWS, key, drawValue(random.nextInt(200) == 0 ? 9000 : random.nextInt(400)));
             }
         }
         return writes;
@@ -144,7 +152,7 @@ final class TabletCrashTest {
             for (int id = isNew ? KEY_COUNT - 200 : firstId; id < KEY_COUNT; id += random.nextInt(1, 4)) {
                 byte[] key =
                         isNew ? new ByteWriter().writeInt(firstId).writeInt(id).toByteArray() : encodeKey(id);
-                byte[] value = fixture.drawBytes(300);
+                byte[] value = drawValue(300);
                 writer.addRow(key, value);
                 rows.put(Family.ROWS, key, value);
                 fixture.runTasks(random.nextInt(50) == 0 ? 1 : 0);
@@ -153,6 +161,16 @@ final class TabletCrashTest {
                 writer.commitWrites(new WriteSet());
             }
         }
+    }
+
+    /** The alphabet changes with the flush number, so commits keep adding codes, and some values stay uncompressed. */
+    private byte[] drawValue(int byteCount) {
+        byte[] bytes = fixture.drawBytes(byteCount);
+        int phase = (int) fixture.lastFlushNumber / 8;
+        for (int index = 0; phase % 3 != 2 && index < byteCount; index++) {
+            bytes[index] = (byte) (16 * phase + (bytes[index] & 0x1F));
+        }
+        return bytes;
     }
 
     private void runCommit(WriteSet writes, Runnable commit) {

@@ -32,7 +32,7 @@ final class TabletFaultTest {
     private static final int ROW_COUNT = 1500;
 
     private final TabletFixture fixture =
-            new TabletFixture(1, new TabletOptions(4096, 64 << 10, 48 << 10, 64 << 10, 4 << 20, 64 << 10));
+            new TabletFixture(1, new TabletOptions(4096, 64 << 10, 48 << 10, 64 << 10, 4 << 20, 64 << 10, 1 << 30));
     private final List<byte[]> keys =
             IntStream.range(0, ROW_COUNT).mapToObj(TabletFixture::encodeKey).toList();
 
@@ -216,6 +216,37 @@ final class TabletFaultTest {
         assertThat(failure).isInstanceOf(StorageException.class);
         assertThatThrownBy(() -> fixture.writeRows(IntStream.of(2))).isSameAs(failure);
         fixture.restartAfterPowerLoss();
+        fixture.assertLatestRecords();
+    }
+
+    @Test
+    void aSalvageSkipsABadSectorOnlyInANamedFile() {
+        ExtentLocation location = getMainLocation(1);
+        fixture.directory.setBadSector(location.offset() + PAGE_BYTES);
+
+        assertThatThrownBy(() -> fixture.tier.planSalvage(List.of(location.getName())))
+                .isInstanceOfSatisfying(
+                        CorruptionException.class,
+                        error -> assertThat(error.isReadError()).isTrue());
+        RowSalvage salvage = fixture.tier.planSalvage(List.of("tablets-0")).orElseThrow();
+        checkKeptRows(salvage);
+        fixture.writeCheckpoint(salvage.writes());
+
+        assertThat(fixture.model.getRecords(Family.ROWS)).hasSizeBetween(ROW_COUNT - 20, ROW_COUNT - 1);
+        fixture.assertLatestRecords();
+    }
+
+    @Test
+    void aStoreWithABadSectorInAnIndexOpensForItsSalvage() {
+        ExtentLocation location = getMainLocation(1);
+        fixture.directory.setBadSector(location.offset() + location.dataBytes());
+        fixture.restart(fixture.wrappedTier.reopenTier(), fixture.directory);
+        assertAllReadsFail(CorruptionException.class);
+
+        fixture.writeCheckpoint(
+                fixture.tier.planSalvage(List.of("tablets-0")).orElseThrow().writes());
+
+        assertThat(fixture.model.getRecords(Family.ROWS)).hasSizeBetween(ROW_COUNT / 2, ROW_COUNT - 1);
         fixture.assertLatestRecords();
     }
 

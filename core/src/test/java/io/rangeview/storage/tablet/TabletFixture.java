@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 
 /** Tablets on a simulated disk, with a model of their records. The caller's thread runs their merges. */
 final class TabletFixture {
-    static final TabletOptions OPTIONS = new TabletOptions(4096, 64 << 10, 512 << 10, 128 << 10, 1 << 20, 64 << 10);
+    static final TabletOptions OPTIONS =
+            new TabletOptions(4096, 64 << 10, 512 << 10, 128 << 10, 1 << 20, 64 << 10, 1 << 30);
 
     final SplittableRandom random;
     final TabletOptions options;

@@ -68,6 +68,46 @@ final class TabletMergerTest {
     }
 
     @Test
+    void aRowTakesASecondReadIfTheIndexesExceedTheirCache() {
+        var small = new TabletFixture(1, new TabletOptions(4096, 64 << 10, 4096, 128 << 10, 1 << 20, 64 << 10, 4096));
+        small.writeRows(IntStream.range(0, ROW_COUNT));
+        var readCount = new AtomicInteger();
+        small.directory.setListener(operation -> readCount.addAndGet(operation == Operation.READ ? 1 : 0));
+
+        try (TierSnapshot snapshot = small.tier.getSnapshot()) {
+            assertThat(small.random.ints(1000, 0, ROW_COUNT))
+                    .allMatch(id -> snapshot.get(Family.ROWS, encodeKey(id)) != null);
+        }
+
+        assertThat(readCount.get()).isBetween(1500, 2000);
+        assertThat(small.tier
+                        .getSet()
+                        .listExtents(ALL_KEYS)
+                        .filter(Extent::isIndexCached)
+                        .mapToInt(extent -> extent.getLocation().indexBytes())
+                        .sum())
+                .isBetween(1, 4096);
+    }
+
+    @Test
+    void aScanReadsItsExpectedRowsInOneWindow() {
+        var large =
+                new TabletFixture(1, new TabletOptions(4096, 8 << 20, 4096, 128 << 10, 16 << 20, 64 << 10, 1 << 30));
+        large.writeRows(IntStream.range(0, ROW_COUNT));
+        var readCount = new AtomicInteger();
+        large.directory.setListener(operation -> readCount.addAndGet(operation == Operation.READ ? 1 : 0));
+
+        try (TierSnapshot snapshot = large.tier.getSnapshot();
+                StoreIterator rows = snapshot.openIterator(Family.ROWS, encodeKey(777), ALL_KEYS.end(), false, false)) {
+            rows.setExpectedRecordCount(500);
+            assertThat(IntStream.range(0, 500)).allMatch(_ -> rows.next());
+            assertThat(readCount).hasValue(1);
+            assertThat(IntStream.range(0, 100)).allMatch(_ -> rows.next());
+            assertThat(readCount).hasValue(2);
+        }
+    }
+
+    @Test
     void bulkRowsWithNewKeysAreWrittenOnce() {
         fixture.writeRows(IntStream.concat(IntStream.range(0, 1000), IntStream.range(ROW_COUNT, ROW_COUNT + 1000)));
         fixture.writeInBulk(IntStream.range(1000, ROW_COUNT));
@@ -99,7 +139,8 @@ final class TabletMergerTest {
 
     @Test
     void smallChangesFormAFewDeltaExtents() {
-        var sparse = new TabletFixture(1, new TabletOptions(4096, 1 << 20, 4096, 128 << 10, 4 << 20, 64 << 10));
+        var sparse =
+                new TabletFixture(1, new TabletOptions(4096, 1 << 20, 4096, 128 << 10, 4 << 20, 64 << 10, 1 << 30));
         sparse.writeRows(IntStream.range(0, 4000));
         List<Integer> deltaCounts = new ArrayList<>();
 
@@ -123,7 +164,8 @@ final class TabletMergerTest {
 
     @Test
     void noCheckpointFreesASegmentThatAnUncommittedMergeHasAdopted() {
-        var large = new TabletFixture(1, new TabletOptions(4096, 64 << 10, 4 << 20, 64 << 20, 1 << 20, 64 << 10));
+        var large =
+                new TabletFixture(1, new TabletOptions(4096, 64 << 10, 4 << 20, 64 << 20, 1 << 20, 64 << 10, 1 << 30));
         large.writeInBulk(IntStream.range(0, 4000));
         IntStream.range(0, 4).forEach(run -> large.writeInBulk(IntStream.range(4000 + 200 * run, 4200 + 200 * run)));
         large.runTasks(1);
@@ -161,7 +203,8 @@ final class TabletMergerTest {
 
     @Test
     void smallCheckpointsLeaveFewRunsAndCauseNoMerge() {
-        var large = new TabletFixture(1, new TabletOptions(4096, 64 << 10, 16 << 20, 128 << 10, 1 << 20, 64 << 10));
+        var large = new TabletFixture(
+                1, new TabletOptions(4096, 64 << 10, 16 << 20, 128 << 10, 1 << 20, 64 << 10, 1 << 30));
 
         IntStream.range(0, 500).forEach(_ -> large.writeRows(large.random.ints(10, 0, ROW_COUNT)));
 

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The contract, with so little memory for runs that most rows are merged. */
 class TabletTierTest {
     private static final TabletOptions OPTIONS =
-            new TabletOptions(8192, 32 << 10, 128 << 10, 64 << 10, 4 << 20, 64 << 10);
+            new TabletOptions(8192, 32 << 10, 128 << 10, 64 << 10, 4 << 20, 64 << 10, 4 << 10);
 
     abstract static class TabletContract extends DiskTierContract {
         final Queue<Runnable> tasks = new ArrayDeque<>();

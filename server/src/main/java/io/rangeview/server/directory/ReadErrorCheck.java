@@ -9,6 +9,7 @@ import io.rangeview.runtime.OperatingSystem;
 import io.rangeview.storage.CorruptionException;
 import io.rangeview.storage.FileErrors;
 import io.rangeview.storage.range.RangeDirectories;
+import io.rangeview.storage.tablet.TabletTier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -155,10 +156,10 @@ public final class ReadErrorCheck {
         }
     }
 
-    /** Only table and blob files confine a zeroed block to its rows. In a log segment or manifest, it makes the node set all data aside. */
+    /** Only table, tablet and blob files confine a zeroed block to its rows. In a log segment or manifest, it makes the node set all data aside. */
     static String describeRemedy(Path file) {
         String name = String.valueOf(file.getFileName());
-        String remedy = name.endsWith(".sst") || name.endsWith(".blob")
+        String remedy = name.endsWith(".sst") || name.endsWith(".blob") || TabletTier.isFileName(name)
                 ? "To accept the loss of the rows in a bad sector"
                 : "Do not replace it with a copy that lacks a block, which can cost all rows of this node. If it has a bad sector";
         return remedy + ", follow 'An empty, old or damaged disk' in docs/operations.md";
@@ -186,10 +187,10 @@ public final class ReadErrorCheck {
     }
 
     private static final class LocalDisk implements Disk {
-        /** Reads a table file with direct I/O, as a compaction does, because the page cache can hide a bad sector. */
+        /** Reads a table or tablet file with direct I/O, as a compaction does, because the page cache can hide a bad sector. */
         @Override
         public int readChunk(Path file, long offset) throws IOException {
-            if (file.toString().endsWith(".sst")) {
+            if (file.toString().endsWith(".sst") || TabletTier.isFileName(String.valueOf(file.getFileName()))) {
                 try {
                     return readChunkWithOption(file, offset, OperatingSystem.getDirectOption());
                 } catch (IOException | UnsupportedOperationException | ReflectiveOperationException failure) {

@@ -70,6 +70,7 @@ public record StoreRecovery(Path dataDirectory) {
             BooleanSupplier isCancelled) {
         try {
             var tabletSalvage = new TabletSalvage(dataDirectory, layout, memoryBytes);
+            tabletSalvage.createMissingFiles();
             tabletSalvage.removeDamagedBlocks(false);
             Path viewDirectory = dataDirectory.resolve("view");
             var viewSalvage = new ViewStoreSalvage(viewDirectory, layout);

@@ -21,19 +21,31 @@ import org.slf4j.LoggerFactory;
 record TabletSalvage(Path dataDirectory, RangeLayout layout, long memoryBytes) {
     private static final Logger LOGGER = LoggerFactory.getLogger(TabletSalvage.class);
 
+    /** Replaces the missing files that the marks name by empty ones, so that both stores can be opened. Their extents then read as damaged. */
+    void createMissingFiles() throws IOException {
+        for (Path directory : List.of(dataDirectory.resolve("base"), dataDirectory.resolve("view"))) {
+            for (String name : readMarkedNames(directory)) {
+                if (TabletTier.isFileName(name) && Files.notExists(directory.resolve(name))) {
+                    Files.createFile(directory.resolve(name));
+                    Directories.sync(directory);
+                }
+            }
+        }
+    }
+
     /** Removes the damage that a store's mark names, and then the mark. It leaves any other mark. This may be repeated after a crash. */
     void removeDamagedBlocks(boolean isBase) throws IOException {
         Path directory = dataDirectory.resolve(isBase ? "base" : "view");
-        Path markFile = directory.resolve(RangeDirectories.DAMAGED_FILE);
-        List<String> names =
-                Files.exists(markFile) ? DamageMark.readMark(directory).tableFileNames() : List.of();
-        if (names.isEmpty() || !names.stream().allMatch(TabletTier::isExtentName)) {
+        List<String> names = readMarkedNames(directory);
+        if (names.isEmpty() || !names.stream().allMatch(TabletTier::isSalvageableName)) {
             return;
         }
         try (RocksStores stores = RocksStores.open(dataDirectory, memoryBytes)) {
             Store store = isBase ? stores.getBaseStore() : stores.getViewStore();
             RowSalvage salvage = stores.planSalvage(directory, names).orElse(null);
-            if (salvage == null || (isBase && !LostBaseRows.tryMarkRanges(store, layout, salvage))) {
+            // A base row may be the last copy, so wide damage takes a copy of all that is readable.
+            if (salvage == null
+                    || (isBase && !(salvage.keepsIntactRows() && LostBaseRows.tryMarkRanges(store, layout, salvage)))) {
                 return;
             }
             if (!isBase) {
@@ -45,9 +57,15 @@ record TabletSalvage(Path dataDirectory, RangeLayout layout, long memoryBytes) {
             LOGGER.warn("Cannot limit the damage of {} to single blocks: {}", directory, exception.getMessage());
             return;
         }
-        Files.delete(markFile);
+        Files.delete(directory.resolve(RangeDirectories.DAMAGED_FILE));
         Directories.sync(directory);
         LOGGER.warn("Removed the damaged blocks of {}; the replicas that had rows in them will be replaced", directory);
+    }
+
+    private static List<String> readMarkedNames(Path directory) throws IOException {
+        return Files.exists(directory.resolve(RangeDirectories.DAMAGED_FILE))
+                ? DamageMark.readMark(directory).tableFileNames()
+                : List.of();
     }
 
     private void markViewRanges(Store store, RowSalvage salvage) {
