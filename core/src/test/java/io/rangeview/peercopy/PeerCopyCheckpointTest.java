@@ -59,6 +59,22 @@ final class PeerCopyCheckpointTest {
     }
 
     @Test
+    void deletesRowsThatTheStoreStillHides() {
+        PeerCopyCheckpoint.deleteRows(store, KEYS);
+        store.flush();
+        store.setAutomaticFlushProbability(0);
+        WriteSet writes = new WriteSet();
+        writes.put(Family.ROWS, ROW_KEY, new byte[1]);
+        writes.markDeferrable(0);
+        store.write(writes);
+
+        PeerCopyCheckpoint.deleteRows(store, KEYS);
+
+        store.flush();
+        assertThat(RowStorage.hasRecords(store, KEYS)).isFalse();
+    }
+
+    @Test
     void deletesTheRowsOfAPartWithoutACheckpoint() {
         WriteSet writes = new WriteSet();
         writes.put(Family.ROWS, MISSING_KEYS.start(), new byte[1]);

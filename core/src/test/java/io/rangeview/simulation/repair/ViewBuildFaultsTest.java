@@ -12,10 +12,12 @@ import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.storage.WriteSet;
+import io.rangeview.view.stream.SegmentState;
 import io.rangeview.view.subscriber.IncomingFeed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Kinds of fault that have stopped view builds in other databases, or made them skip rows. */
@@ -77,6 +79,35 @@ final class ViewBuildFaultsTest {
 
         cluster.assertConvergence(stopCount);
         assertThat(writeSizes).allMatch(byteCount -> byteCount < rowBytes * stopCount / 4);
+    }
+
+    @Test
+    void completesNoSegmentWhileTheStoreHidesItsRows() {
+        cluster.writeRows(machine, ROW_COUNT, 1, 1_000);
+        cluster.getMachines()
+                .forEach(each -> each.callNode(node -> node.getFaultInjector().setChunkDivisor(200)));
+        List<Integer> visibleRowCounts = new ArrayList<>();
+        machine.getDisk().getViewStore().setWriteListener(_ -> {
+            if (countCompleteFeeds() == ShipmentCluster.RANGE_COUNT) {
+                visibleRowCounts.add(
+                        cluster.listStoredRows(machine, DRIVER_VIEW).size());
+            }
+        });
+
+        cluster.createView(DRIVER_VIEW);
+
+        cluster.assertConvergence(ROW_COUNT);
+        assertThat(visibleRowCounts).containsOnly(ROW_COUNT);
+    }
+
+    private long countCompleteFeeds() {
+        SimulatedStore store = machine.getDisk().getViewStore();
+        return IncomingFeed.loadFeeds(store, machine.getMetadata().getLayout(), DRIVER_VIEW.id(), DRIVER_VIEW.id())
+                .stream()
+                .filter(feed -> IntStream.range(0, ShipmentCluster.RANGE_COUNT)
+                        .mapToObj(feed::findPosition)
+                        .allMatch(position -> position != null && position.state() == SegmentState.COMPLETE))
+                .count();
     }
 
     private boolean hasProgress(StoreIterator feedRecords) {
