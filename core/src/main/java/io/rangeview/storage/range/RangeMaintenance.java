@@ -27,9 +27,7 @@ final class RangeMaintenance implements AutoCloseable {
     private static final long FAILURE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Measuring each range takes a seek for each table, so it is rarer until the mean range has this fraction of the minimum size. */
-    private static final int MAX_SKEW = 4;
-
+    /** Measuring each range takes a seek for each table, so it is rarer until the mean range has the minimum size. */
     private static final long SKEW_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** An extraction leaves this fraction of the stores' size free, which keeps the node a target for moves. */
@@ -174,7 +172,7 @@ final class RangeMaintenance implements AutoCloseable {
         }
         List<RangeBounds> ranges = listSharedRanges();
         if (ranges.isEmpty()
-                || (sharedStore.getDiskBytes() / ranges.size() < minBytes / MAX_SKEW
+                || (sharedStore.getDiskBytes() / ranges.size() < minBytes
                         && System.nanoTime() - nextSkewCheckNanos < 0)) {
             return null;
         }
