@@ -52,6 +52,10 @@ record UniformWorkload(CqlSession session, int rowCount) {
     private static final int ROWS_PER_VIEW_PARTITION = 200;
     private static final int MAX_BATCH_BYTES = 64 << 10;
     private static final int LOAD_THREAD_COUNT = 4;
+
+    /** The window of one connection, {@code BulkWindow}, has room for only about two batches. */
+    private static final int LOAD_CONNECTION_COUNT = 16;
+
     private static final int MAX_BATCH_PARTITION_ROW_COUNT = 128;
     private static final int MAX_CONCURRENT_BATCHES = 16;
     private static final int MAX_CONCURRENT_UPDATES = 1000;
@@ -63,6 +67,7 @@ record UniformWorkload(CqlSession session, int rowCount) {
                 .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(10))
                 .withBoolean(DefaultDriverOption.REQUEST_DEFAULT_IDEMPOTENCE, true)
                 .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
+                .withInt(DefaultDriverOption.CONNECTION_POOL_LOCAL_SIZE, arguments[1].equals("load") ? LOAD_CONNECTION_COUNT : 1)
                 .build();
         try (CqlSession session = createSessionBuilder()
                 .addContactPoint(new InetSocketAddress(arguments[0], 9042))
@@ -135,7 +140,7 @@ record UniformWorkload(CqlSession session, int rowCount) {
                 .join();
     }
 
-    /** Each batch has whole partitions of one range. Batches that share a partition would run one after the other. */
+    /** Each batch has whole partitions of one range. */
     private void loadRows(int startId, int endId, int payloadBytes, int rangeCount, int hotPercent) {
         PreparedStatement insert = session.prepare("INSERT INTO uniform.rows (driver, depot, status, payload, %s) VALUES (?, ?, 0, ?, %s)"
                 .formatted(joinKeyColumns("%s", ", "), joinKeyColumns(":%s", ", ")));
