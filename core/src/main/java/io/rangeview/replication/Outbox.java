@@ -87,6 +87,16 @@ final class Outbox {
         openBatch(peerId).isUrgent = true;
     }
 
+    /** Sends the peer's batch in the next turn, and returns whether there is one. */
+    boolean tryMarkUrgent(long peerId) {
+        Batch batch = batches.get(peerId);
+        if (batch == null || !batch.isPending) {
+            return false;
+        }
+        batch.isUrgent = true;
+        return true;
+    }
+
     /** Records whether a batch on the peer's current connection has been checked for signs that this node was reverted. */
     void setChecked(long peerId, boolean isChecked) {
         if (isChecked) {

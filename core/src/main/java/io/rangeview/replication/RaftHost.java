@@ -221,6 +221,13 @@ public final class RaftHost {
         outbox.addAttachment(peerId, attachment);
     }
 
+    /** Ends the wait of the commit indexes and attachments for the peer. */
+    public void sendDeferredMessages(long peerId) {
+        if (outbox.tryMarkUrgent(peerId)) {
+            scheduler.requestTurn();
+        }
+    }
+
     /** Sets the receiver of {@link #sendAttachment}, which must read exactly the attachment's bytes. */
     public void setAttachmentHandler(Transport.MessageHandler handler) {
         attachmentHandler = handler;

@@ -7,7 +7,8 @@ import java.util.function.IntSupplier;
 
 /**
  * The rounds in which a transport writes its deferred messages. A socket write costs more than the frames in it, and the more
- * peers a node has, the fewer frames share one. So a shard makes at most 1,000 such writes a second. See journal/design/scaling.md.
+ * peers a node has, the fewer frames share one. So a shard makes at most 1,000 such writes a second, and about half as many while CPU time is so
+ * scarce that its turns are fully paced. See journal/design/scaling.md.
  */
 public final class DeferralSchedule {
     private static final long NANOS_PER_WRITE = TimeUnit.MILLISECONDS.toNanos(1);
@@ -45,7 +46,8 @@ public final class DeferralSchedule {
             senders.removeFirst().run();
         }
         int writeCount = socketWriter.getAsInt();
-        nextRoundNanos = runtime.getNowNanos() + Math.min(MAX_DELAY_NANOS, writeCount * NANOS_PER_WRITE);
+        long nanosPerWrite = NANOS_PER_WRITE + runtime.loop().getPacingIntervalNanos();
+        nextRoundNanos = runtime.getNowNanos() + Math.min(MAX_DELAY_NANOS, writeCount * nanosPerWrite);
         isRoundScheduled = false;
     }
 }

@@ -9,6 +9,10 @@ import io.rangeview.transport.Transport;
 record ChainSender(Transport transport, RaftHost raftHost) {
     void sendNow(long nodeId, ChainReport report) {
         transport.send(nodeId, Channel.CHAIN, report);
+        if (report.kind() == ChainReport.Kind.CHECK && transport.defersMessagesTo(nodeId)) {
+            // A follower answers only once it has the commit index, which then shares the socket write.
+            raftHost.sendDeferredMessages(nodeId);
+        }
     }
 
     /** In a large cluster, the report travels in the node's next batch of appends or acknowledgements. */
