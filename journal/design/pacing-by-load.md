@@ -78,6 +78,24 @@ A log writer that waits out its interval before it sleeps took 42 µs instead of
 **Both targets are missed.** At 4,000 writes/s a write takes about 360 µs with all threads, against 424 to 498 for 0.5.0 on another day. At 50,000 the nodes are over two thirds busy, and no pacing gave a median under 4.7 ms.
 Pacing cannot close either gap: a write's own work must shrink. On one core, applying takes 31% of the loop, the handlers of peers' messages 12%, socket calls 14%, and Raft's turn 8%.
 
+## Longer turns where CPU time is scarcest
+
+Three nodes of one core at 4,000 writes/s, on reserved cores of a busy machine, with nine windows of 3 s for each variant. All other threads took about 10 µs.
+
+| Turn; sync interval, ms | Loops + workers + log, µs | Write p50; p99 | Lag p99 |
+| --- | --- | --- | --- |
+| 1; 2 | 304 | 5.7; 10 | 7 |
+| About 1.15; 2.5 | 289 | 6.6; 13 | 8 |
+| The same, and followers wait 8 ms; 20 ms | 283; 276 | 6.2; 11 and 6.5; 11 | 14; 27 |
+| The same, with nothing on the loop | 291 | 8.2; 14 | 9 |
+| 1.3; 3.9 | 263 | 7.2; 12 | 8 |
+
+At [100,000 writes/s on six nodes](real-time-scheduling.md#options), turns of 1.3 ms saved 8% too. So the interval now reaches 1.3 ms when no CPU is idle, and on a single CPU from a busy share of 36%. Syncs are up to 3 ms apart.
+**The thresholds of a single CPU were chosen for the target of 300 µs,** and cost about 1.3 ms of the median. No work was removed.
+
+The rounds of deferred messages in a large cluster follow the pacing too: a shard makes 1,000 such socket writes a second, and 430 when fully paced. On 60 machines those rounds took 3.9% of the loops' time at the senders. The gain, and the added view lag, were not measured.
+A condition used to wait for such a round, because its followers lacked the commit index. That now travels with the chain check: the slowest of 400 conditions on 24 otherwise idle simulated nodes takes 3.4 ms instead of 6.6.
+
 ## Not kept
 
 | Attempt | Result |

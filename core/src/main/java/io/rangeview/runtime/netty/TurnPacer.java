@@ -20,7 +20,7 @@ final class TurnPacer {
     private static final double FULLY_PACED_BUSY_SHARE = 0.9;
 
     /** On a single CPU, flushes, collections and the log's syncs take their time from the loop, and need about half of it in bursts. */
-    private static final double SINGLE_CPU_FULLY_PACED_BUSY_SHARE = 0.38;
+    private static final double SINGLE_CPU_FULLY_PACED_BUSY_SHARE = 0.36;
 
     private static final double SINGLE_CPU_UNPACED_BUSY_SHARE = 0.25;
 
@@ -33,7 +33,7 @@ final class TurnPacer {
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final double UNPACED_MESSAGES_PER_SECOND = 8_000;
-    private static final double FULLY_PACED_MESSAGES_PER_SECOND = 24_000;
+    private static final double FULLY_PACED_MESSAGES_PER_SECOND = 20_000;
 
     /** The group messages and frames of an entry share their messages with other entries, the more so the longer the turns are. */
     private static final long MESSAGES_PER_ENTRY = 4;

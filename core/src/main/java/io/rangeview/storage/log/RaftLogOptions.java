@@ -11,7 +11,7 @@ package io.rangeview.storage.log;
  */
 public record RaftLogOptions(int segmentBytes, long targetBytes, long maxBytes, long maxSyncIntervalNanos) {
     private static final long MIB = 1 << 20;
-    private static final long DEFAULT_MAX_SYNC_INTERVAL_NANOS = 2_500_000;
+    private static final long DEFAULT_MAX_SYNC_INTERVAL_NANOS = 3_000_000;
 
     /** A segment holds at most one record per this many bytes, which bounds the index at 20 bytes per record. */
     private static final int SEGMENT_BYTES_PER_RECORD = 512;

@@ -46,7 +46,7 @@ class TurnPacerTest {
     @ParameterizedTest
     @CsvSource({
         "1, 0.25, 0",
-        "1, 0.38, 1300",
+        "1, 0.36, 1300",
         "2, 1, 1300",
         "2, 0.33, 0",
         "2, 0.6167, 250",
