@@ -354,19 +354,21 @@ final class Evictor {
         if (tree.getPolicy() == CachePolicy.BY_KEY) {
             // Without its rare rows, a leaf would be packed with frequent ones, and the next misses would split it.
             int maxUsedBytes = getUnpackedBytes();
-            shrinkLeaf(tree, leaf, -1, tree.hasRowsReadByKey() && leaf.hasUsedRecord() ? maxUsedBytes : 0, state);
+            shrinkLeaf(
+                    tree, leaf, -1, tree.hasRowsReadByKey() && leaf.countUsedRecords() > 0 ? maxUsedBytes : 0, state);
         }
         if (!tree.hasRowsReadByKey()) {
             leaf.halveUseCounts();
         }
         byte[] lowKey = leaf.getLowKey();
         byte[] highKey = leaf.getHighKey();
+        boolean isPacked = leaf.getUsedBytes() <= getUnpackedBytes();
         leaf.unlatch();
 
         long mergeCount = tree.getMergeCount();
         packLeaf(tree, lowKey);
         if (tree.hasRowsReadByKey()) {
-            rowPolicy.recordVisit(tree.getMergeCount() != mergeCount);
+            rowPolicy.recordVisit(isPacked, tree.getMergeCount() != mergeCount);
         }
 
         handKey = Objects.requireNonNullElse(highKey, RecordFormat.NO_BYTES);

@@ -489,13 +489,12 @@ final class Leaf extends LeafLatch {
         }
     }
 
-    boolean hasUsedRecord() {
+    int countUsedRecords() {
+        int count = 0;
         for (int index = 0; index < recordCount; index++) {
-            if (Tags.getUseCount(getTag(index)) > 0) {
-                return true;
-            }
+            count += Tags.getUseCount(getTag(index)) > 0 ? 1 : 0;
         }
-        return false;
+        return count;
     }
 
     int getRecordCount() {

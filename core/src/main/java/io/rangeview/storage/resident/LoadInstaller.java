@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadInstaller {
     private static final ByteSlice NO_VALUE = new ByteSlice();
-    private static final int CAPACITY_BYTES_PER_RECENT_LOAD = 512;
+    private static final int CAPACITY_BYTES_PER_RECENT_LOAD = 1024;
 
     private final ResidentMemory memory;
     private final Evictor evictor;
@@ -50,12 +50,12 @@ final class LoadInstaller {
         if (tree.getPolicy() != CachePolicy.NONE) {
             ByteSlice valueSlice = value == null ? NO_VALUE : new ByteSlice(value);
             var probe = GroupSearch.Probe.followHint(tree, key);
-            boolean isProbationary = tree.hasRowsReadByKey()
-                    && evictor.getRowPolicy().isSaturated()
-                    && !recentLoads.recordHash(probe.hash);
-            int flags = (value == null ? Tags.DELETION : 0) | (isProbationary ? Tags.PROBATIONARY : 0);
+            boolean isSaturated =
+                    tree.hasRowsReadByKey() && evictor.getRowPolicy().isSaturated();
+            boolean isRepeated = isSaturated && recentLoads.recordHash(probe.hash);
+            int flags = (value == null ? Tags.DELETION : 0) | (isSaturated && !isRepeated ? Tags.PROBATIONARY : 0);
             memory.changeLeaves(() -> {
-                insertRecord(source, probe, valueSlice, flags, 0);
+                insertRecord(source, probe, valueSlice, flags, isRepeated ? 1 : 0);
                 evictor.evictAfterGrowth(key.getLength() + valueSlice.getLength());
             });
         }

@@ -31,19 +31,27 @@ final class RowReplacementPolicy {
         }
     }
 
-    /** The level rises if the hand frees less than a page for this many leaves. */
-    private static final int VISITS_PER_FREED_PAGE = 16;
+    /** Relative to the visit of a leaf that stays full. */
+    private static final int PACKING_COST = 4;
+
+    /** The level rises if a freed page costs the hand more. */
+    private static final int MAX_PAGE_COST = 10 * PACKING_COST;
 
     /** The hand may pass this many leaves that are compressed and packed already. */
-    private static final int MAX_VISIT_DEBT = 32 * VISITS_PER_FREED_PAGE;
+    private static final int MAX_VISIT_DEBT = 16 * MAX_PAGE_COST;
 
     /** A pass over the leaves takes as many reads as they have rows. Each pass counts the reads of a row as one use. */
     private static final int PASSES_PER_HALVING = 4;
+
+    /** Growth by this fraction resets the level. Finding it again takes many visits. */
+    private static final int GROWTH_DIVISOR = 32;
 
     private static final int MAX_AGED_LEAVES_PER_TICK = 20_000;
 
     private final LeafTree tree;
     private final PagePool pool;
+
+    /** A lost update is corrected by the next one. */
     private volatile Level level = Level.COMPRESS_RARE;
 
     /** The capacity of all pools when the level last rose. */
@@ -56,6 +64,9 @@ final class RowReplacementPolicy {
     private byte[] agingKey = RecordFormat.NO_BYTES;
     private long agedReadCount;
     private long passCount;
+
+    /** It is positive if over a third of the rows in this pass are unused, so that a milder level would find enough to evict. */
+    private long unusedRowSurplus;
 
     RowReplacementPolicy(LeafTree tree) {
         this.tree = tree;
@@ -79,10 +90,10 @@ final class RowReplacementPolicy {
                 && pool.isUnderPressure();
     }
 
-    /** Notes that the hand has visited a leaf. The caller holds the hand's lock. */
-    void recordVisit(boolean hasFreedPage) {
-        visitDebt = Math.max(0, visitDebt + 1 - (hasFreedPage ? VISITS_PER_FREED_PAGE : 0));
-        if (visitDebt >= Math.min(MAX_VISIT_DEBT, pool.getUsedBytes() / pool.getPageBytes())) {
+    /** Notes that the hand has visited a leaf, which {@code isPacked} unless it has stayed full. The caller holds the hand's lock. */
+    void recordVisit(boolean isPacked, boolean hasFreedPage) {
+        visitDebt = Math.max(0, visitDebt + (isPacked ? PACKING_COST : 1) - (hasFreedPage ? MAX_PAGE_COST : 0));
+        if (visitDebt >= Math.min(MAX_VISIT_DEBT, 2 * pool.getUsedBytes() / pool.getPageBytes())) {
             visitDebt = 0;
             capacityPageCount = pool.getAllocator().getCapacityPageCount();
             changeLevel(1);
@@ -91,8 +102,10 @@ final class RowReplacementPolicy {
 
     /** Ages the use counts, and lowers the level if memory was added. {@code readCount} is the total of the store's row reads. */
     void handleTick(long readCount) {
-        if (pool.getAllocator().getCapacityPageCount() > capacityPageCount || !pool.isUnderPressure()) {
-            changeLevel(-level.ordinal());
+        if (!pool.isUnderPressure()
+                || pool.getAllocator().getCapacityPageCount()
+                        > capacityPageCount + capacityPageCount / GROWTH_DIVISOR) {
+            level = Level.COMPRESS_RARE;
         }
         for (int leafCount = 0; agedReadCount < readCount; leafCount++) {
             agedReadCount = leafCount == MAX_AGED_LEAVES_PER_TICK ? readCount : agedReadCount + ageNextLeaf();
@@ -103,22 +116,26 @@ final class RowReplacementPolicy {
     private int ageNextLeaf() {
         boolean halvesCounts = passCount % PASSES_PER_HALVING == PASSES_PER_HALVING - 1;
         Leaf leaf = tree.latchLeaf(new ByteSlice(agingKey));
+        int recordCount = leaf.getRecordCount();
         leaf.foldUseMask();
         if (halvesCounts) {
             leaf.halveUseCounts();
+            unusedRowSurplus += 2L * recordCount - 3L * leaf.countUsedRecords();
         }
-        int recordCount = leaf.getRecordCount();
         byte[] highKey = leaf.getHighKey();
         leaf.unlatch();
         agingKey = Objects.requireNonNullElse(highKey, RecordFormat.NO_BYTES);
         if (highKey == null) {
             passCount++;
-            changeLevel(halvesCounts ? -1 : 0);
+            if (halvesCounts && level.compareTo(Level.EVICT_UNUSED) > 0 && unusedRowSurplus > 0) {
+                changeLevel(-1);
+            }
+            unusedRowSurplus = 0;
         }
         return recordCount + 1;
     }
 
-    private synchronized void changeLevel(int step) {
+    private void changeLevel(int step) {
         Level[] levels = Level.values();
         level = levels[Math.clamp(level.ordinal() + step, 0, levels.length - 1)];
     }
