@@ -18,6 +18,41 @@ In the third run the dead nodes returned, a replica and a witness were stopped, 
 
 With `projected` rows in 16 ranges, on an idle machine, no `SERIAL` view read failed after two deaths, with 50,000 rows or with 1,500,000 (10 GB).
 
+### A survivor that lags
+
+A later attempt loaded 13 million rows (8.6 GiB stored) at 52,000 a second, on an idle machine, and killed two replicas 20 s afterwards, without waiting for a healthy `status`. The survivor had applied only 12.2 million entries.
+**View reads were refused for all 50 s that were observed, and writes for about 32 s.** The cluster was not healthy 75 s after the two had returned, and the final check failed without naming a violation. Its logs were not kept.
+
+A load at the peak rate is limited by the faster two replicas, so the third falls behind: after 1.5 million rows, one view replica lagged by 48 s. `status` reports that. In that run an up-to-date replica survived, on cores at a load
+average of 80: writes stopped for 4 s, and 310 reads were refused as `Overloaded` when they resumed.
+
+## A crash beside a death
+
+The manual of 0.5.0 said that a range waits if a replica restarts within 4 s *after* a death. The present one says that it does if a replica crashes within 4 s before or after. That is no regression: 0.5.0 waited in all those cases, and more.
+Three nodes; one run each, with 16 reads and 16 writes 16 s later.
+
+| Node 3 crashes, and restarts after the death of node 1 | 0.5.0 | Now |
+| --- | --- | --- |
+| 7 s before the death | No read, no write | All reads, no write |
+| 2 s before | None | None |
+| 2 s after | None | None |
+| It has just returned at the death | All | All |
+
+## The audit on real processes
+
+A model tester who wrote none of the audit ran six nodes with witnesses and one range of 30,000 rows in 256 slices. Six threads updated rows, and two checked `SERIAL` view reads against the acknowledged writes. Two replicas were killed
+for 14 s, and returned. No run had a wrong read, each cluster became healthy without an operator, and the table and view were right after a repair. One run each; the checker was not tried on a build without the audit.
+
+| The survivor | During the outage |
+| --- | --- |
+| Is intact | 3,104 reads, none refused; 6 of 3,061 writes failed |
+| Is being moved by `remove-node` | No request failed |
+| Has release 0.5.0, beside five nodes of this one | No read refused; 12 of 2,238 writes failed |
+| Lacks 60 rows, and restarts once | Finds its drift, and refuses all requests |
+| Has skipped three writes just before | Likewise |
+| Has 60 stale rows, and this release beside replicas of 0.5.0 | Likewise |
+| Returns from a copy of its disk that is 4 s old | Sets it aside. All requests are refused |
+
 ## Two syncs in turn
 
 While a voter of three is excluded, the leader [sends only what it has synced](fenced-survivor.md). Both builds ran side by side, on three cores each and one busy disk, at 1,000 writes/s. These are the median write latencies of three rounds, in ms.

@@ -59,3 +59,16 @@ The numbers are those of the list of 20 bugs that this release set out to fix.
 | 18 | A lone unpaged result | 29 to 59 MiB | Right up to 51 MiB, and `Invalid` with the limit at 59 |
 | 19 | Misleading messages | `IN` on an index, `OR`, `OFFSET`, eight file names | They name the alternative. A `JOIN` after a table alias gets a plain syntax error |
 | 20 | Closed connections in a minority | No | |
+
+## The remaining fixes, tried later
+
+Another model tester, on real processes, one run each. Find 1 is [fixed](../bugs/paging/row-moving-between-partitions.md#token-ranges), except after a statement on the last range, and find 4's error names `--backup`.
+For find 3, `export` asks each node whether it knows `view_ttl`, and otherwise reads the view with a warning. That gave 5,000 of 5,000 rows with three, two and no nodes of 0.5.0; no automated test has an old node.
+
+| | Tried | Result |
+| --- | --- | --- |
+| 5, 6 | ScyllaDB's drivers 3.24.5, 3.24.8, 3.25.3, 3.26.9, 3.29.4, 3.29.12 and 3.29.13 from their sources, at once. Pipelined reads of up to 158 KB, with timeouts of 2 and 30 s, across a pause of all nodes for 9 s | No wrong row in 50,660 reads. All got protocol 4, also 3.29.13, probably through the probe of another driver on its address |
+| 11 | A real broker and worker; 1,800 updates, TTLs, batches, and column, conditional and range deletes; a kill of the worker | 3,714 records and 1,301 tombstones. The last record of each key gave exactly the 158 expected rows |
+| 13 | 600 pipelines of up to seven text and prepared updates, appends, deletes, conditions and logged batches | With the wrappers, none ended wrong. Without, 274 did in Node and 1 in Python. **13 and 10 had an error with the wrappers,** such as the known refusal of a late batch beside a condition; 71 and 57 without |
+| 14 | `EILSEQ` in the view store; `EREMOTEIO` with `EBADMSG` for buffered reads; `ENODATA` for direct reads alone | The node replaced the file without an exit |
+| 20 | Two of three nodes killed. Updates, conditions, batches and reads under the names of the Go, C# and Rust drivers | 48 of 48 `Unavailable`, and no closed connection |
