@@ -10,7 +10,12 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import io.rangeview.admin.AdminClient;
 import io.rangeview.cli.fixture.CommandResult;
 import io.rangeview.cli.fixture.ProcessCluster;
+import io.rangeview.server.config.NodeConfiguration;
 import io.rangeview.testing.S3Server;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +112,8 @@ class StandbyIT {
                         .hasMessageContaining("serves no read at SERIAL");
                 assertThat(standby.waitUntilHealthy().backup().standby().lagSeconds())
                         .isPositive();
+                assertThat(readLagMetric(standby)).isBetween(0.001, 60.0);
+                assertThat(readLagMetric(primary)).isZero();
                 standby.runCommand("repair").assertSuccess();
                 standby.runCommand("rebuild", "--view", "freight.by_driver").assertSuccess();
 
@@ -310,6 +317,19 @@ class StandbyIT {
         standby.waitUntil(
                 "the standby has applied " + now,
                 () -> Instant.parse(client.getStandbyStatus().appliedTime()).isAfter(now));
+    }
+
+    private static double readLagMetric(ProcessCluster cluster) throws Exception {
+        var uri = URI.create(
+                "http://%s:%d/metrics".formatted(cluster.getNode(1).address(), NodeConfiguration.DEFAULT_ADMIN_PORT));
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofLines())
+                    .body()
+                    .filter(line -> line.startsWith("rangeview_standby_lag_seconds"))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .max()
+                    .orElseThrow();
+        }
     }
 
     private static String readAppliedTime(ProcessCluster standby) throws Exception {

@@ -13,6 +13,8 @@ import io.rangeview.cluster.job.JobProgress;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.cluster.job.JobTotals;
+import io.rangeview.cluster.job.StandbyState;
+import io.rangeview.schema.ClusterMode;
 import io.rangeview.schema.Schema;
 import io.rangeview.server.directory.ClusterDirectory;
 import io.rangeview.server.directory.ClusterSettings;
@@ -25,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -92,6 +95,31 @@ class StatusPageBrowserTest {
 
         assertThat(browser.findElement("#retained-size").getDomProperty("textContent"))
                 .endsWith("on the live nodes");
+    }
+
+    @Test
+    void showsLagAndProblemOfStandby() throws IOException {
+        FakeNode node = new FakeNode();
+        ClusterMetadata metadata = node.getMetadata();
+        Job job = createBackupJob(1, JobKind.STANDBY, JobState.RUNNING, Map.of());
+        StandbyState state =
+                StandbyState.createInitial(new UUID(1, 1), 60_000, "first").withProblem("permission denied");
+        node.metadataOverride = new ClusterMetadata(
+                metadata.version(),
+                metadata.identity(),
+                metadata.members(),
+                metadata.ranges(),
+                metadata.schema().withMode(ClusterMode.Kind.STANDBY, "/backups"),
+                List.of(job.withSpecification(job.specification().withStandby(state))),
+                List.of(),
+                List.of(),
+                JobTotals.ZERO);
+        browser.openPage("http://" + startServer(node, null), DESKTOP_WIDTH);
+        browser.waitForText("Standby lag");
+
+        var card = browser.findElement("#overview .card:nth-child(3)");
+        assertThat(card.getDomProperty("className")).isEqualTo("card stale");
+        assertThat(card.getDomProperty("textContent")).contains("Loading a backup", "permission denied");
     }
 
     @Test

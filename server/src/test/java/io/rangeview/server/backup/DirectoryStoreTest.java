@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,18 @@ final class DirectoryStoreTest {
                 .isInstanceOf(IOException.class);
 
         assertThat(location.resolve("data").toFile().list()).containsExactly("checkpoint");
+    }
+
+    @Test
+    void findsFileByPrefixOrWholeName() throws IOException {
+        var store = new DirectoryStore();
+        assertThat(store.findFile(location.toString(), "changes", "a-")).isEmpty();
+        store.writeFile(location.toString(), "changes/a-1", new byte[1]);
+        store.writeFile(location.toString(), "changes/ab-2", new byte[2]);
+
+        assertThat(store.findFile(location.toString(), "changes", "a-")).isEqualTo(Map.of("changes/a-1", 1L));
+        assertThat(store.findFile(location.toString(), "changes", "ab-2")).isEqualTo(Map.of("changes/ab-2", 2L));
+        assertThat(store.findFile(location.toString(), "changes", "b-")).isEmpty();
     }
 
     @Test

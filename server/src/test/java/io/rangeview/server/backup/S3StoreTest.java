@@ -60,6 +60,15 @@ class S3StoreTest {
     }
 
     @Test
+    void findsFileByPrefix() {
+        var storage = new LocationStorage(environment);
+
+        assertThat(storage.findFile(LOCATION, "data/1", "file999").join()).isEqualTo(Map.of("data/1/file999", 7L));
+        assertThat(storage.findFile(LOCATION, "data/1", "file10").join()).hasSize(1);
+        assertThat(storage.findFile(LOCATION, "data/1", "other").join()).isEmpty();
+    }
+
+    @Test
     void listsAllPagesOfOneDirectory() {
         var storage = new LocationStorage(environment);
         storage.writeFile(LOCATION, "data/11/file", new byte[1]).join();
