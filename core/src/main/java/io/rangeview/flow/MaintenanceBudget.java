@@ -117,6 +117,7 @@ public final class MaintenanceBudget {
     private void addChunkAfterPause(MaintenanceBucket.Chunk chunk, long deadlineNanos) {
         if (pause.isPaused()
                 && chunk.priority() != MaintenancePriority.SECOND_COPY
+                && chunk.priority() != MaintenancePriority.CATCH_UP
                 && deadlineNanos - runtime.getNowNanos() >= PROBE_INTERVAL_NANOS) {
             bucket.recordLimit(MaintenanceLimit.WRITE_LAG);
             runtime.loop().schedule(PROBE_INTERVAL_NANOS, () -> addChunkAfterPause(chunk, deadlineNanos));

@@ -10,6 +10,8 @@ public enum MaintenancePriority {
     /** A copy that must overtake its range's writes. Like the log entries that it replaces, it waits only for the store. */
     UNPACED_COPY(0),
 
+    /** A feed's catch-up. It has the rate of a restore, and never pauses, because it would fall further behind while its replica serves no read. */
+    CATCH_UP(0),
     /** Other copies that restore a replica. */
     RESTORE(0),
 

@@ -40,7 +40,7 @@ public record MinimumRates(double restoreRate, double scanRate) {
     double getRate(MaintenancePriority priority) {
         return switch (priority) {
             case SECOND_COPY, UNPACED_COPY -> MaintenanceBucket.INITIAL_BYTES_PER_SECOND;
-            case RESTORE -> restoreRate;
+            case CATCH_UP, RESTORE -> restoreRate;
             case REBUILD, SCRUB -> scanRate;
         };
     }

@@ -94,6 +94,16 @@ final class MaintenanceBudgetTest {
     }
 
     @Test
+    void neverPausesACatchUpOnANodeThatAlwaysLags() {
+        workerDelayNanos = 100 * MILLISECOND;
+        recordClientRequests();
+        recordLaggingWrites();
+        copyChunks(budget, MaintenancePriority.CATCH_UP);
+
+        assertThat(measureBytesPerSecond(MaintenancePriority.CATCH_UP)).isCloseTo(64 * MIB, withinPercentage(5));
+    }
+
+    @Test
     void neitherPausesNorSlowsASecondCopyOnANodeThatAlwaysLags() {
         workerDelayNanos = 100 * MILLISECOND;
         recordClientRequests();

@@ -259,7 +259,7 @@ final class CatchUpScheduler {
         environment
                 .budget()
                 .paceRead(
-                        MaintenancePriority.RESTORE,
+                        MaintenancePriority.CATCH_UP,
                         result == CatchUpReader.NoChunk.SCANNING ? SCAN_COST_BYTES : countBytes(mutations),
                         mutations.size(),
                         () -> handleResult(feed, result, reservation));
