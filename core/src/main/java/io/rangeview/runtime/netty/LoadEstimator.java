@@ -31,11 +31,19 @@ final class LoadEstimator {
     /** The kernel suspends a real-time thread that takes more of a second. */
     private static final double MAX_REAL_TIME_UTILIZATION = 0.95;
 
+    /** A flush delays the workers for fewer samples. */
+    private static final int BACKLOG_SAMPLE_COUNT = 3;
+
+    /** For how long a backlog of the workers keeps the loop out of real time. */
+    private static final int BACKLOG_HOLD_SAMPLE_COUNT = 50;
+
     private final CpuMeter cpuMeter;
     private final double cpuCount;
     private double foregroundShare;
     private double busyShare;
     private double loopUtilization;
+    private int overdueSampleCount;
+    private int remainingHoldSampleCount;
     private double foreignShare = 1;
     private boolean needsRealTime;
 
@@ -68,8 +76,17 @@ final class LoadEstimator {
         return needsRealTime;
     }
 
+    /** Notes whether a task of the foreground workers was overdue in the last sample's interval. */
+    void recordWorkerWaits(boolean hasOverdueTasks) {
+        overdueSampleCount = hasOverdueTasks ? Math.min(overdueSampleCount + 1, BACKLOG_SAMPLE_COUNT) : 0;
+        remainingHoldSampleCount = overdueSampleCount == BACKLOG_SAMPLE_COUNT
+                ? BACKLOG_HOLD_SAMPLE_COUNT
+                : Math.max(0, remainingHoldSampleCount - 1);
+    }
+
+    /** A real-time loop accepts writes faster than workers with a backlog can apply them to followers and views, which then have to catch up. */
     boolean needsRealTimeLoop() {
-        return needsRealTime && loopUtilization < MAX_REAL_TIME_UTILIZATION;
+        return needsRealTime && loopUtilization < MAX_REAL_TIME_UTILIZATION && remainingHoldSampleCount == 0;
     }
 
     /** Returns the busy share of the node's CPUs, including the kernel and other processes. */

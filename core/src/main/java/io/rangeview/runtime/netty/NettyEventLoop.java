@@ -152,6 +152,7 @@ public final class NettyEventLoop implements EventLoop {
         RealTimeScheduling scheduling = new RealTimeScheduling();
         scheduleRepeatedly(LoadEstimator.SAMPLE_INTERVAL_NANOS, () -> {
             load.addSample(getUtilization(), workers.getBusyWorkerCount(), pacer.hasBatchableRate());
+            load.recordWorkerWaits(workers.pollOverdueTasks());
             workers.setMinPressure(load.getPressure());
             pacer.setLoad(load.getBusyShare(), load.getLoopUtilization(), workers.getPressure());
             scheduling.setLoopRealTime(load.needsRealTimeLoop());

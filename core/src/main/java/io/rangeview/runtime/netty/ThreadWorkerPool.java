@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,6 +59,7 @@ final class ThreadWorkerPool implements WorkerPool {
     private final EventLoop loop;
     private final FailStop failStop;
     private final PressureMeter pressureMeter;
+    private final AtomicBoolean hasRunOverdueTask = new AtomicBoolean();
     private volatile double minPressure;
 
     // The lock guards all further mutable fields.
@@ -109,6 +111,11 @@ final class ThreadWorkerPool implements WorkerPool {
     /** Accounts for the work that the loop does in the workers' stead. */
     void setMinPressure(double pressure) {
         minPressure = pressure;
+    }
+
+    /** Returns whether, since the previous call, a task has waited for longer than any {@link Urgency} lets others overtake it. */
+    boolean pollOverdueTasks() {
+        return hasRunOverdueTask.getAndSet(false);
     }
 
     /** Returns the recent mean number of workers that run a task. */
@@ -267,6 +274,9 @@ final class ThreadWorkerPool implements WorkerPool {
             QueuedTask task = takeTask(this, 0);
             while (task != null) {
                 long startNanos = System.nanoTime();
+                if (startNanos - task.submitNanos() > Urgency.LOW.getSlackNanos()) {
+                    hasRunOverdueTask.set(true);
+                }
                 failStop.runTask(task.action());
                 task = takeTask(this, System.nanoTime() - startNanos);
             }

@@ -84,6 +84,30 @@ class LoadEstimatorTest {
         assertThat(estimator.needsRealTimeLoop()).isFalse();
     }
 
+    @Test
+    void loopLeavesRealTimeForTenSecondsAfterALastingBacklogOfTheWorkers() {
+        idleShare = 0.1;
+        addSamples(100, 0.6, 0.5);
+        recordWorkerWaits(2, true);
+        recordWorkerWaits(1, false);
+        recordWorkerWaits(2, true);
+        assertThat(estimator.needsRealTimeLoop()).isTrue();
+
+        recordWorkerWaits(1, true);
+        recordWorkerWaits(49, false);
+        assertThat(estimator.needsRealTimeLoop()).isFalse();
+        assertThat(estimator.needsRealTimeLogWriter()).isTrue();
+
+        recordWorkerWaits(1, false);
+        assertThat(estimator.needsRealTimeLoop()).isTrue();
+    }
+
+    private void recordWorkerWaits(int sampleCount, boolean hasOverdueTasks) {
+        for (int index = 0; index < sampleCount; index++) {
+            estimator.recordWorkerWaits(hasOverdueTasks);
+        }
+    }
+
     private LoadEstimator createEstimator(int cpuCount) {
         CpuMeter meter = new CpuMeter() {
             @Override

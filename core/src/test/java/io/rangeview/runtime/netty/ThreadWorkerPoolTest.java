@@ -69,6 +69,8 @@ class ThreadWorkerPoolTest {
         }
 
         assertThat(completions).containsExactly("overdue", "urgent", "recent");
+        assertThat(pool.pollOverdueTasks()).isTrue();
+        assertThat(pool.pollOverdueTasks()).isFalse();
         failStop.stopTasks();
         assertThat(pool.awaitTermination(Duration.ofSeconds(30))).isTrue();
     }
