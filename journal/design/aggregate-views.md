@@ -76,6 +76,17 @@ At the fixed rate the difference is within the noise. In a profile at about 12,0
 After 45 s of warm-up on the loaded machine, single closed loops took 9% more on the worker path, and with the prediction 35% more by depot and 25% by depot and status.
 So the next step is a profile of a warm closed loop, with and without the prediction. It declines a whole batch when a row repeats or a partial row is not resident, and large batches make both likely.
 
+**After a warm-up of 62 s the target is met,** at 1846032e with the current `measure`. The tables above came from its earlier form. Two clusters of three nodes on three cores ran side by side in a closed loop, and exchanged their cores for the second run.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| No aggregate view: µs a write, writes/s | 74.6; 39,539 | 71.4; 41,516 |
+| Totals by depot | 82.0; 35,830 | 81.2; 36,557 |
+
+The suspicion of the predictor was wrong. One such pair on a busy machine, before any change and after 50 s, had 21% more. In its profile the prediction took 1.5 µs and the partial rows' changes 0.9, and the rest was spread over all code.
+So most of the 33 to 57% was probably compilation. The predictor now lists a key once, so that a hot group does not reach its limit of 64; that change was not timed alone.
+The hot depot and the view with a group for each row were not measured again. The former's client did not compile in those runs, apparently under an older default `java`.
+
 ## What the tests found
 
 - The simulation: a read took the rows of a cleared segment, which are masked as empty records, for damage. It replaced an intact replica, and gave no wrong answer.

@@ -91,7 +91,26 @@ the connection releases all of those for a reservation in one memory account, an
 
 ## Measurements
 
-One run, on cores that other processes shared at a load average of 30 to 50, so the latencies are no benchmark. Three nodes of 2 GiB, one client with the Java driver, on one machine.
+An otherwise idle 32-core EPYC, at 1846032e, with six nodes on 12 cores. Every driver has a subscriber, so nearly every write has one, and the busiest partition has about a tenth of the rows.
+
+```sh
+scripts/benchmark --server-cpus 0-11 --client-cpus 12-31 --profile small --rows 1200000 --rate max,50%,50% --seconds 6,6,15 \
+  --warm-up-seconds 20 --output result.json -- --constant-rows --no-final-check --subscriptions 0,0,10000
+```
+
+| | Run 1 | Run 2, whose cores waited 83 s for the host | Run 3 |
+| --- | --- | --- | --- |
+| Half of the peak, writes/s | 35,900 | 29,100 | 40,850 |
+| From a move's acknowledgement to the `end` of both subscribers: p50, p99 in ms | 32, **233** | 25, 99 | 33, **248** |
+| The p99 of each 5 s, as the progress lines give it | 156, 110, 381 | 90, 151, 91 | 113, 72, 68 |
+| Write p99 in ms, without and with subscribers | 9.2, 21.4 | 8.4, 16.6 | 8.4, **114.6** |
+| CPU µs a write, without and with | 222, 242 | 257, 265 | 202, 210 |
+
+No run had an error, a violation or a second reset, in 640,000 to 780,000 queries. **The target of 100 ms is missed in two of the three runs, and writes are slower beside the subscribers.** The CPU figures understate their cost:
+the phase without them came earlier, and its lag probes were reads. In the first 5 s after the scans, the write p99 was 194 to 685 ms. The cause of the tail is unknown, because these runs were not profiled.
+The suspects are compilation, since the subscribers had run for only 10 s, and the collection of the watches' entries. On shared cores, the watches' hook after a view write had 4% of the samples, their reads 3%, and the poller 2%.
+
+An earlier run, on cores that other processes shared at a load average of 30 to 50, so the latencies are no benchmark. Three nodes of 2 GiB, one client with the Java driver, on one machine.
 
 | Load | Result |
 | --- | --- |
