@@ -26,6 +26,8 @@ A later attempt loaded 13 million rows (8.6 GiB stored) at 52,000 a second, on a
 A load at the peak rate is limited by the faster two replicas, so the third falls behind: after 1.5 million rows, one view replica lagged by 48 s. `status` reports that. In that run an up-to-date replica survived, on cores at a load
 average of 80: writes stopped for 4 s, and 310 reads were refused as `Overloaded` when they resumed.
 
+With 700,000 rows, signals kept the survivor stopped for most of the load. After the two deaths, writes resumed for good at 31 s and view reads at 45 s, without an operator, and the final check found no violation.
+
 ## A crash beside a death
 
 The manual of 0.5.0 said that a range waits if a replica restarts within 4 s *after* a death. The present one says that it does if a replica crashes within 4 s before or after. That is no regression: 0.5.0 waited in all those cases, and more.
@@ -118,3 +120,6 @@ and `expiries` missed its rule until it watched leases for longer than an outage
 
 **Open.** `witness_two_dead_nodes` requires every read whose name starts with "read of" to succeed, which includes the batch workloads' reads of two stops. Just before 687f4bbf, seed 2 with `archive` failed so:
 a read met the locks of an unfinished batch 1.3 s after the deaths, which the README lists. The scenario was not changed.
+
+**Open.** Shortly after 1846032e8, `witness_mixed` with seed 100 needed `confirm-disks`, which the simulation does not accept for its faults. Two of five replicas died while a third had a full disk, and the others had continued without it.
+That seems to be the documented wait for an excluded replica, but the simulation does not count a full disk as an outage. Neither was changed. The other 36 runs of six survivor and witness scenarios passed.
