@@ -32,17 +32,17 @@ final class BloomFilter {
         }
     }
 
+    /** It has no branch, so the processor overlaps the cache misses of several filters. */
     static boolean mayContainHash(byte[] array, int offset, int length, long hash) {
         int groupOffset = offset + selectGroup(length, hash);
         long probe = hash;
+        int result = 1;
         for (int count = 0; count < PROBE_COUNT; count++) {
             probe *= PROBE_MULTIPLIER;
             int bit = (int) (probe >>> (Long.SIZE - GROUP_BITS_LOG2));
-            if ((array[groupOffset + bit / Byte.SIZE] & (1 << (bit % Byte.SIZE))) == 0) {
-                return false;
-            }
+            result &= array[groupOffset + bit / Byte.SIZE] >> (bit % Byte.SIZE);
         }
-        return true;
+        return result != 0;
     }
 
     private static int selectGroup(int length, long hash) {

@@ -10,7 +10,10 @@ import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 
 /**
- * A canonical Huffman code for all byte values. The first bit of a stream is the lowest of its first byte. Immutable.
+ * A canonical Huffman code for all byte values. Immutable.
+ *
+ * <p>Encoded bytes are the length of the first stream (2 bytes), and a stream for each half, so that the processor decodes both at once. The
+ * first bit of a stream is the lowest of its first byte.
  *
  * <p>Zstandard takes several times as long for a single row, and its Java binding has no call for the entropy coder alone. See
  * journal/design/tablets.md.
@@ -18,8 +21,12 @@ import java.util.stream.IntStream;
 final class HuffmanCode {
     static final int SYMBOL_COUNT = 256;
 
+    static final int MAX_INPUT_BYTES = 64 << 10;
+
+    private static final int STREAM_SLACK_BYTES = 12;
+
     /** Both directions write up to this many bytes beyond their result. */
-    static final int SLACK_BYTES = 16;
+    static final int SLACK_BYTES = 2 * STREAM_SLACK_BYTES;
 
     private static final int MAX_CODE_BITS = 11;
     private static final int LOOKUP_MASK = (1 << MAX_CODE_BITS) - 1;
@@ -115,15 +122,21 @@ final class HuffmanCode {
         return bitCount;
     }
 
-    /** Returns the end of the stream in {@code output}. */
+    /** Returns the end of the result in {@code output}. {@code input} has at most {@link #MAX_INPUT_BYTES}. */
     int encodeBytes(ByteSlice input, byte[] output, int outputOffset) {
+        int middle = input.getOffset() + input.getLength() / 2;
+        int firstStart = outputOffset + Short.BYTES;
+        int secondStart = encodeStream(input.getArray(), input.getOffset(), middle, output, firstStart);
+        SHORTS.set(output, outputOffset, (short) (secondStart - firstStart));
+        return encodeStream(input.getArray(), middle, input.getOffset() + input.getLength(), output, secondStart);
+    }
+
+    private int encodeStream(byte[] symbols, int start, int end, byte[] output, int outputOffset) {
         int[] table = encodings;
-        byte[] symbols = input.getArray();
-        int end = input.getOffset() + input.getLength();
         int position = outputOffset;
         long bits = 0;
         int bitCount = 0;
-        int index = input.getOffset();
+        int index = start;
         for (; index <= end - SYMBOLS_PER_STORE; index += SYMBOLS_PER_STORE) {
             // A shift uses only the lowest bits of its distance, and the lengths of four codes add up within one byte.
             int word = (int) INTS.get(symbols, index);
@@ -149,22 +162,54 @@ final class HuffmanCode {
         return position + Math.ceilDiv(bitCount, Byte.SIZE);
     }
 
-    /** Decodes {@code symbolCount} bytes to the start of {@code output}. Whatever follows the stream only affects the slack. */
+    /** Decodes {@code symbolCount} bytes to the start of {@code output}. Whatever follows a stream only affects the slack. */
     void decodeBytes(byte[] input, int inputOffset, byte[] output, int symbolCount) {
-        int inputPosition = inputOffset;
-        int bitOffset = 0;
-        for (int position = 0; position < symbolCount; ) {
-            long bits = loadLong(input, inputPosition) >>> bitOffset;
+        int[] table = decodings;
+        int firstEnd = symbolCount / 2;
+        int secondStart = firstEnd + STREAM_SLACK_BYTES;
+        int secondEnd = symbolCount + STREAM_SLACK_BYTES;
+        int firstPosition = 0;
+        int secondPosition = secondStart;
+        int firstBit = 0;
+        int secondBit = Byte.SIZE * Short.toUnsignedInt((short) SHORTS.get(input, inputOffset));
+        int streamOffset = inputOffset + Short.BYTES;
+        while (firstPosition < firstEnd && secondPosition < secondEnd) {
+            long firstBits = loadBits(input, streamOffset, firstBit);
+            long secondBits = loadBits(input, streamOffset, secondBit);
+            for (int step = 0; step < LOOKUPS_PER_LOAD; step++) {
+                int first = table[(int) firstBits & LOOKUP_MASK];
+                int second = table[(int) secondBits & LOOKUP_MASK];
+                SHORTS.set(output, firstPosition, (short) (first >>> 8));
+                SHORTS.set(output, secondPosition, (short) (second >>> 8));
+                firstPosition += first >>> 24;
+                secondPosition += second >>> 24;
+                firstBits >>>= first;
+                secondBits >>>= second;
+                firstBit += first & 0xFF;
+                secondBit += second & 0xFF;
+            }
+        }
+        decodeStream(input, streamOffset, firstBit, output, firstPosition, firstEnd);
+        decodeStream(input, streamOffset, secondBit, output, secondPosition, secondEnd);
+        System.arraycopy(output, secondStart, output, firstEnd, secondEnd - secondStart);
+    }
+
+    private void decodeStream(byte[] input, int streamOffset, int startBit, byte[] output, int start, int end) {
+        int bit = startBit;
+        for (int position = start; position < end; ) {
+            long bits = loadBits(input, streamOffset, bit);
             for (int step = 0; step < LOOKUPS_PER_LOAD; step++) {
                 int decoding = decodings[(int) bits & LOOKUP_MASK];
                 SHORTS.set(output, position, (short) (decoding >>> 8));
                 position += decoding >>> 24;
-                bits >>>= decoding & 0x3F;
-                bitOffset += decoding & 0x3F;
+                bits >>>= decoding;
+                bit += decoding & 0xFF;
             }
-            inputPosition += bitOffset >>> 3;
-            bitOffset &= 7;
         }
+    }
+
+    private static long loadBits(byte[] input, int streamOffset, int bit) {
+        return loadLong(input, streamOffset + (bit >>> 3)) >>> (bit & 7);
     }
 
     private static long loadLong(byte[] bytes, int offset) {

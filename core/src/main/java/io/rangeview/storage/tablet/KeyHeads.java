@@ -1,6 +1,7 @@
 package io.rangeview.storage.tablet;
 
 import io.rangeview.schema.KeyRange;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
 
@@ -33,6 +34,9 @@ final class KeyHeads<T> {
     }
 
     private static long computeHead(byte[] key) {
+        if (key.length >= Long.BYTES) {
+            return ByteBuffer.wrap(key).getLong();
+        }
         long head = 0;
         for (int index = 0; index < Long.BYTES; index++) {
             head = head << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
@@ -40,16 +44,12 @@ final class KeyHeads<T> {
         return head;
     }
 
+    /** No branch depends on a comparison, because half of those would be mispredicted. */
     private int countLowerHeads(long head) {
         int low = 0;
-        int high = endHeads.length;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (Long.compareUnsigned(endHeads[middle], head) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+        for (int count = endHeads.length; count > 0; count >>>= 1) {
+            int half = count >>> 1;
+            low += (count - half) & (Long.compareUnsigned(endHeads[low + half], head) >> (Integer.SIZE - 1));
         }
         return low;
     }

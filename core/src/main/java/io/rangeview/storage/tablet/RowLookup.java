@@ -18,6 +18,9 @@ final class RowLookup {
     private final long keyHash;
     private final Tablet tablet;
     private final List<Run> runs;
+    /** A bit for each of the first 64 runs, which is set if its filter rejects the key. */
+    private final long rejectingRuns;
+
     private final Block block = new Block();
 
     /** Counts the runs, and then the extents. */
@@ -37,6 +40,7 @@ final class RowLookup {
         this.keyHash = BloomFilter.hashKey(key, 0, key.length);
         this.tablet = set.getTablets().get(set.findTabletIndex(key));
         this.runs = set.listUnmergedRuns(tablet);
+        this.rejectingRuns = probeFilters();
     }
 
     /** Finishes {@code lookups}. In each round, all that need a block read it together. */
@@ -95,6 +99,26 @@ final class RowLookup {
         });
     }
 
+    /** Each run takes four dependent cache misses. In separate loops, the processor overlaps those of all runs. */
+    private long probeFilters() {
+        int runCount = Math.min(runs.size(), Long.SIZE);
+        @Nullable Extent[] extents = new Extent[runCount];
+        for (int layer = 0; layer < runCount; layer++) {
+            extents[layer] = runs.get(layer).findExtent(key);
+        }
+        @Nullable ExtentIndex[] indexes = new ExtentIndex[runCount];
+        for (int layer = 0; layer < runCount; layer++) {
+            Extent extent = extents[layer];
+            indexes[layer] = extent == null ? null : extent.findCachedIndex();
+        }
+        long bits = 0;
+        for (int layer = 0; layer < runCount; layer++) {
+            ExtentIndex index = indexes[layer];
+            bits |= (index == null || index.mayContainHash(keyHash) ? 0L : 1L) << layer;
+        }
+        return bits;
+    }
+
     /** Returns false if the search awaits a read. */
     private boolean searchIndexes() {
         while (!isFinished && awaitedExtent == null) {
@@ -127,7 +151,8 @@ final class RowLookup {
             return null;
         }
         if (layer < runs.size()) {
-            Segment segment = runs.get(layer).findSegment(key);
+            boolean isRejected = layer < Long.SIZE && (rejectingRuns >>> layer & 1) != 0;
+            Segment segment = isRejected ? null : runs.get(layer).findSegment(key);
             return segment == null ? null : segment.extent();
         }
         return layer < runs.size() + tablet.deltas().size() ? tablet.deltas().get(layer - runs.size()) : tablet.main();

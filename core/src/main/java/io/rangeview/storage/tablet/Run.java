@@ -7,30 +7,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * What remains of the changes of one commit. The range deletions precede the records. Both lists are ascending and disjoint.
  *
+ * @param extents those of {@code segments}, which saves a lookup a cache miss
  * @param byteCount the size of the segments, and an estimate for the deletions
  */
-record Run(long number, List<KeyRange> deletions, List<Segment> segments, KeyHeads<Segment> heads, long byteCount) {
+record Run(
+        long number,
+        List<KeyRange> deletions,
+        List<Segment> segments,
+        KeyHeads<Segment> heads,
+        List<Extent> extents,
+        long byteCount) {
     private static final int DELETION_OVERHEAD_BYTES = 128;
 
     Run(long number, List<KeyRange> deletions, List<Segment> segments) {
-        this(number, deletions, segments, new KeyHeads<>(segments, Segment::keys), countBytes(deletions, segments));
+        this(
+                number,
+                deletions,
+                segments,
+                new KeyHeads<>(segments, Segment::keys),
+                segments.stream().map(Segment::extent).toList(),
+                countBytes(deletions, segments));
     }
 
     boolean isEmpty() {
         return deletions.isEmpty() && segments.isEmpty();
     }
 
+    /** Returns the extent of the first segment that ends above {@code key}. */
+    @Nullable
+    Extent findExtent(byte[] key) {
+        int index = heads.findIndex(key);
+        return index < extents.size() ? extents.get(index) : null;
+    }
+
     /** Returns the only segment that can have {@code key}. */
     @Nullable
     Segment findSegment(byte[] key) {
         int index = heads.findIndex(key);
-        Segment segment = index < segments.size() ? segments.get(index) : null;
-        // Otherwise its filter rejects a key before its first, with fewer cache misses.
-        return segment == null
-                        || segment.extent().isIndexCached()
-                        || segment.keys().contains(key)
-                ? segment
-                : null;
+        return index < segments.size() && segments.get(index).keys().contains(key) ? segments.get(index) : null;
     }
 
     boolean isInDeletedRange(byte[] key) {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class TabletDescriptors {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final byte[] PREFIX = {(byte) 0xFF, (byte) 0xFE};
     private static final int HEADER = 0;
     private static final int TABLET = 1;

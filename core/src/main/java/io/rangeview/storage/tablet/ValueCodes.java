@@ -12,7 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * and a read decodes only the rows that it returns. Thread-safe.
  *
  * <pre>
- * stored value: 0, and the bytes; or the id of a code (1 byte), the decoded length (varint), and a {@link HuffmanCode}'s stream
+ * stored value: 0, and the bytes; or the id of a code (1 byte), the decoded length (varint), and its {@link HuffmanCode}
  * </pre>
  *
  * Invariant: codes are only added, and each commit stores all of them. So no durable value has an unknown code.

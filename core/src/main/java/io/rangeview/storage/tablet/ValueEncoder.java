@@ -15,9 +15,6 @@ final class ValueEncoder {
     /** The bytes between two samples. */
     private static final int SKIPPED_BYTES = 496 << 10;
 
-    /** A larger value stays as it is, which bounds the buffers of its writer and readers. */
-    private static final int MAX_COMPRESSED_BYTES = 64 << 10;
-
     private final ValueCodes codes;
     private final int[] symbolCounts = new int[HuffmanCode.SYMBOL_COUNT];
     private final ByteWriter buffer = new ByteWriter();
@@ -34,7 +31,7 @@ final class ValueEncoder {
     /** Returns the stored form, which is valid until the next call. */
     ByteSlice encodeValue(ByteSlice value) {
         int length = value.getLength();
-        if (length > MAX_COMPRESSED_BYTES) {
+        if (length > HuffmanCode.MAX_INPUT_BYTES) {
             return copyValue(value, new ByteWriter(1 + length), new ByteSlice());
         }
         sampleValue(value);

@@ -129,11 +129,10 @@ public record NodeConfiguration(
                 reader.readByteCount("change_stream_max_size", NodeOptions.DEFAULT.imageLogMaxBytes()),
                 reader.readDuration("undrop_retention", NodeOptions.DEFAULT.undropRetention()),
                 reader.readByteCount("range_store_min_size", RocksStores.DEFAULT_MIN_RANGE_BYTES),
-                // New stores then keep their rows in tablets, which saves CPU time beyond memory. That is off until it
-                // has
-                // passed power losses of real machines, so turn it on only to measure or test it. The variable reaches
-                // all
-                // nodes of a test suite. See journal/design/tablets.md.
+                /* New stores then keep their rows in tablets. Beyond memory that raises the peak by a fifth, and
+                 * writes less to the disk. It is off because large ranges are not copied as files, and because it has
+                 * not passed power losses of real machines. Turn it on to evaluate a cluster that its disks limit.
+                 * The variable reaches all nodes of a test suite. See journal/design/tablets.md. */
                 reader.readBoolean("experimental_tablets", "tablets".equals(System.getenv("RANGEVIEW_DISK_TIER"))),
                 reader.readBoolean(
                         "require_credentials", !address.isLoopbackAddress() || !listenAddress.isLoopbackAddress()),
