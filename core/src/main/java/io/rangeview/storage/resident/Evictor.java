@@ -36,6 +36,9 @@ final class Evictor {
     private static final int MAX_STEPS_PER_TICK = 20_000;
     private static final List<Level> LEVELS = List.of(Level.values());
 
+    /** For the records other than rows that are read by key. The hand ages their use counts. */
+    private static final Level OTHER_RECORDS_LEVEL = Level.EVICT_USED_ONCE;
+
     private final ResidentMemory memory;
     private final PagePool pool;
     private final int pageBytes;
@@ -67,14 +70,16 @@ final class Evictor {
     /**
      * Returns whether the latched {@code leaf} has room for a record of {@code recordBytes} at {@code index}, which is the result of {@link
      * Leaf#findKey}. Otherwise it evicts from, compacts or splits the leaf and unlatches it, and the caller searches again.
+     *
+     * @param isProbationary whether the record is, so that it should not split the leaf
      */
-    boolean makeRoom(LeafTree tree, Leaf leaf, int index, ByteSlice key, int recordBytes) {
+    boolean makeRoom(LeafTree tree, Leaf leaf, int index, ByteSlice key, int recordBytes, boolean isProbationary) {
         int spareBytes = index < 0 ? 0 : LeafTree.SPARE_BYTES;
         if (leaf.hasRoomFor(index, recordBytes, spareBytes)) {
             return true;
         }
         if (!(tree.hasRowsReadByKey() && rowPolicy.isSaturated() && tryReplaceRow(tree, leaf, index, recordBytes))) {
-            reorganizeLeaf(tree, leaf, key, recordBytes + (index < 0 ? Leaf.SLOT_BYTES : spareBytes));
+            reorganizeLeaf(tree, leaf, key, recordBytes + (index < 0 ? Leaf.SLOT_BYTES : spareBytes), isProbationary);
         }
         leaf.unlatch();
         return false;
@@ -194,14 +199,15 @@ final class Evictor {
         return true;
     }
 
-    private void reorganizeLeaf(LeafTree tree, Leaf leaf, ByteSlice key, int requiredBytes) {
+    private void reorganizeLeaf(LeafTree tree, Leaf leaf, ByteSlice key, int requiredBytes, boolean isProbationary) {
         StoreState state = memory.getState();
         leaf.foldUseMask();
         dropGarbage(tree, leaf, leaf.findKey(key), state);
         // A compaction must leave some room, or the next write repeats it. Under pressure, memory matters more.
         int maxUsedBytes = pageBytes - requiredBytes - pageBytes / (pool.isUnderPressure() ? 64 : 8);
         if (tree.getPolicy() == CachePolicy.BY_KEY && pool.isUnderPressure()) {
-            shrinkLeaf(tree, leaf, leaf.findKey(key), maxUsedBytes, state);
+            Level maxLevel = tree.hasRowsReadByKey() ? rowPolicy.getLeafLevel(isProbationary) : OTHER_RECORDS_LEVEL;
+            shrinkLeaf(tree, leaf, leaf.findKey(key), maxUsedBytes, maxLevel, state);
         }
         if (leaf.getUsedBytes() <= maxUsedBytes || leaf.getRecordCount() < 2) {
             tree.compactLeaf(leaf);
@@ -225,9 +231,9 @@ final class Evictor {
         return false;
     }
 
-    /** Takes the steps of the levels up to the current one, until the leaf has {@code maxUsedBytes}. It spares the record at {@code keptIndex}. */
-    private void shrinkLeaf(LeafTree tree, Leaf leaf, int keptIndex, int maxUsedBytes, StoreState state) {
-        Level maxLevel = tree.hasRowsReadByKey() ? rowPolicy.getLevel() : Level.EVICT_USED_ONCE;
+    /** Takes the steps of the levels up to {@code maxLevel}, until the leaf has {@code maxUsedBytes}. It spares the record at {@code keptIndex}. */
+    private void shrinkLeaf(
+            LeafTree tree, Leaf leaf, int keptIndex, int maxUsedBytes, Level maxLevel, StoreState state) {
         int currentKeptIndex = keptIndex;
         for (int ordinal = 0; ordinal <= maxLevel.ordinal(); ordinal++) {
             Level level = LEVELS.get(ordinal);
@@ -347,17 +353,18 @@ final class Evictor {
         for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
             if (isGarbage(tree, leaf, index)) {
                 tryEvictRecord(tree, leaf, index, state, Tags.getUseCount(leaf.getTag(index)) > 0);
-            } else if (evictsAllRows || (Tags.isProbationary(leaf.getTag(index)) && rowPolicy.isSaturated())) {
+            } else if (evictsAllRows) {
                 evictUnusedRecord(tree, leaf, index, state);
             }
         }
-        if (tree.getPolicy() == CachePolicy.BY_KEY) {
+        if (tree.hasRowsReadByKey()) {
             // Without its rare rows, a leaf would be packed with frequent ones, and the next misses would split it.
-            int maxUsedBytes = getUnpackedBytes();
-            shrinkLeaf(
-                    tree, leaf, -1, tree.hasRowsReadByKey() && leaf.countUsedRecords() > 0 ? maxUsedBytes : 0, state);
-        }
-        if (!tree.hasRowsReadByKey()) {
+            int maxUsedBytes = leaf.countUsedRecords() > 0 ? getUnpackedBytes() : 0;
+            shrinkLeaf(tree, leaf, -1, maxUsedBytes, rowPolicy.getLevel(), state);
+        } else {
+            if (tree.getPolicy() == CachePolicy.BY_KEY) {
+                shrinkLeaf(tree, leaf, -1, 0, OTHER_RECORDS_LEVEL, state);
+            }
             leaf.halveUseCounts();
         }
         byte[] lowKey = leaf.getLowKey();

@@ -228,6 +228,21 @@ final class LeafDirectory extends LeafLatch {
         }
     }
 
+    /** Gives the leaf at {@code lowKey} the {@code newLowKey}, which lies between the low keys of its neighbours. */
+    void replaceLowKey(byte[] lowKey, byte[] newLowKey) {
+        replaceLowKey(root, new ByteSlice(lowKey), newLowKey);
+    }
+
+    private static void replaceLowKey(Node node, ByteSlice lowKey, byte[] newLowKey) {
+        int index = node.findChild(lowKey, true);
+        if (node.children[index] instanceof Node child) {
+            replaceLowKey(child, lowKey, newLowKey);
+        }
+        if (Leaf.compareBound(node.keys[index], lowKey) == 0) {
+            node.setKey(index, newLowKey);
+        }
+    }
+
     /** Returns the new right neighbour of {@code node} if that was split. */
     private static @Nullable Node addLeaf(Node node, Leaf leaf, ByteSlice lowKey) {
         int index = node.findChild(lowKey, true);

@@ -303,9 +303,10 @@ final class LeafTree {
             right.previousLeaf = null;
         }
         waitForLatch(directory);
-        directory.removeLeaf(rightSource.getLowKey());
         if (keepsRight) {
-            directory.addLeaf(right);
+            directory.replaceLowKey(rightSource.getLowKey(), right.getLowKey());
+        } else {
+            directory.removeLeaf(rightSource.getLowKey());
         }
         directory.unlatch();
         if (keepsRight) {

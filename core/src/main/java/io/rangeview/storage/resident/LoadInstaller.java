@@ -76,7 +76,7 @@ final class LoadInstaller {
             for (int index = 0; index < loadedKeys.getCount(); index++) {
                 rows.getValue(loadedKeys.getOperationIndex(index), value);
                 probe = probe.continueWith(loadedKeys.getKey(index));
-                insertRecord(source, probe, value, 0, 1);
+                insertRecord(source, probe, value, 0, tree.hasRowsReadByKey() ? 0 : 1);
             }
             if (!loadedKeys.hasKeyAt(0, keys.start())) {
                 insertRecord(source, probe.continueWith(new ByteSlice(keys.start())), NO_VALUE, Tags.DELETION, 1);
@@ -133,7 +133,8 @@ final class LoadInstaller {
                 }
                 return;
             }
-            if (evictor.makeRoom(tree, leaf, index, key, RecordFormat.getSize(header))) {
+            if (evictor.makeRoom(
+                    tree, leaf, index, key, RecordFormat.getSize(header), Tags.hasFlag(flags, Tags.PROBATIONARY))) {
                 int gapFlag = index < 0 ? 0 : (int) leaf.getTag(index) & Tags.GAP;
                 if (index < 0) {
                     index = ~index;

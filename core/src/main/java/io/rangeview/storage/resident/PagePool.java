@@ -65,7 +65,7 @@ final class PagePool {
         int pageCount = Math.toIntExact(capacityBytes / pageBytes);
         allocator.addCapacity(pageCount - capacityPageCount);
         capacityPageCount = pageCount;
-        isUnderPressure = exceedsFill(PRESSURE_DIVISOR);
+        updatePressure();
     }
 
     /** It stays true while a checkpoint frees pages that the next writes need again. Leaves that took those would be half empty. */

@@ -99,7 +99,7 @@ final class RecordWriter {
         int dictionaryId = !isExternal
                         && !isDeletion
                         && index >= 0
-                        && evictor.getRowPolicy().keepsCompressed(leaf.getTag(index))
+                        && evictor.getRowPolicy().keepsCompressed(leaf, index)
                 ? memory.compressor().compressValue(storedValue)
                 : Tags.NO_DICTIONARY;
         long header = RecordFormat.createHeader(storedKey, storedValue);
@@ -108,14 +108,15 @@ final class RecordWriter {
         if (index >= 0 && usesPerWrite > 0) {
             leaf.clearRecordedUse(index);
         }
-        while (!evictor.makeRoom(tree, leaf, index, key, recordBytes)) {
+        while (!evictor.makeRoom(
+                tree, leaf, index, key, recordBytes, index >= 0 && Tags.isProbationary(leaf.getTag(index)))) {
             leaf = probe.latchLeaf();
             index = probe.getPosition();
         }
         StoreState state = memory.getState();
         long versionEpoch = epoch;
         int flags;
-        int useCount = usesPerWrite;
+        int useCount = 0;
         int spareBytes = 0;
         boolean isNewKey;
 
@@ -139,9 +140,10 @@ final class RecordWriter {
                     : isInPeriod && Tags.hasFlag(tag, Tags.NEW_KEY);
             boolean isKept = tryKeepVersion(tree, leaf, index, key, versionEpoch, state);
             flags = ((int) tag & Tags.GAP) | (isKept || state.mayUseOldVersions(tag) ? Tags.OLD_VERSIONS : 0);
-            // The read and the write that follow a load are the row's first use.
-            flags |= isCached && Tags.getUseCount(tag) == 0 ? (int) tag & Tags.PROBATIONARY : 0;
-            useCount = Math.min(Tags.MAX_USE_COUNT, Tags.getUseCount(tag) + usesPerWrite);
+            // A row's first use does not count: its insertion, or the read and the write that follow its load.
+            boolean isFirstUse = isCached && Tags.isProbationary(tag);
+            flags |= isFirstUse ? Tags.PROBATIONARY : 0;
+            useCount = Math.min(Tags.MAX_USE_COUNT, Tags.getUseCount(tag) + (isFirstUse ? 0 : usesPerWrite));
             spareBytes = LeafTree.SPARE_BYTES;
             // The pages of a released overflow record may stay in use for its neighbours.
             if (isInPeriod && !isKept && !Tags.hasFlag(tag, Tags.EXTERNAL)) {

@@ -44,7 +44,7 @@ final class RowReplacementPolicy {
     private static final int PASSES_PER_HALVING = 4;
 
     /** Growth by this fraction resets the level. Finding it again takes many visits. */
-    private static final int GROWTH_DIVISOR = 32;
+    private static final int GROWTH_DIVISOR = 4;
 
     private static final int MAX_AGED_LEAVES_PER_TICK = 20_000;
 
@@ -56,6 +56,9 @@ final class RowReplacementPolicy {
 
     /** The capacity of all pools when the level last rose. */
     private volatile int capacityPageCount;
+
+    /** The pool's capacity at the hand's last visit. Added memory is filled without evictions, until the hand moves again. */
+    private volatile long visitedCapacityBytes;
 
     /** The hand's lock guards it. */
     private int visitDebt;
@@ -78,20 +81,35 @@ final class RowReplacementPolicy {
         return level;
     }
 
-    /** Returns whether the rows do not all fit, even compressed and packed. */
-    boolean isSaturated() {
-        return level.evictsRows() && pool.isUnderPressure();
+    /** Returns the level up to which a full leaf is shrunk instead of split. A split costs the hand several visits. */
+    Level getLeafLevel(boolean isForProbationaryRow) {
+        if (!isSaturated()) {
+            return Level.COMPRESS_RARE;
+        }
+        Level minLevel = isForProbationaryRow ? Level.EVICT_ALL : Level.COMPRESS_ALL;
+        return level.compareTo(minLevel) > 0 ? level : minLevel;
     }
 
-    /** Returns whether a compressed row with {@code tag} is compressed again as it is overwritten. It then keeps its bytes in the leaf. */
-    boolean keepsCompressed(long tag) {
+    /** Returns whether the rows do not all fit, even compressed and packed. */
+    boolean isSaturated() {
+        return level.evictsRows() && pool.isUnderPressure() && pool.getCapacityBytes() <= visitedCapacityBytes;
+    }
+
+    /**
+     * Returns whether the row at {@code index} is compressed as it is overwritten, so that it keeps its bytes in the latched {@code leaf}. A
+     * compressed row expands only if it is frequent, and can displace unused ones.
+     */
+    boolean keepsCompressed(Leaf leaf, int index) {
+        long tag = leaf.getTag(index);
         return Tags.isCompressed(tag)
-                && Math.min(Tags.getUseCount(tag) + 1, Tags.MAX_USE_COUNT) <= level.maxCompressedUseCount
-                && pool.isUnderPressure();
+                && pool.isUnderPressure()
+                && (Tags.getUseCount(tag) < Level.COMPRESS_RARE.maxCompressedUseCount
+                        || (isSaturated() && leaf.countUsedRecords() > leaf.getRecordCount() * 3 / 4));
     }
 
     /** Notes that the hand has visited a leaf, which {@code isPacked} unless it has stayed full. The caller holds the hand's lock. */
     void recordVisit(boolean isPacked, boolean hasFreedPage) {
+        visitedCapacityBytes = pool.getCapacityBytes();
         visitDebt = Math.max(0, visitDebt + (isPacked ? PACKING_COST : 1) - (hasFreedPage ? MAX_PAGE_COST : 0));
         if (visitDebt >= Math.min(MAX_VISIT_DEBT, 2 * pool.getUsedBytes() / pool.getPageBytes())) {
             visitDebt = 0;

@@ -64,7 +64,7 @@ final class Tags {
 
     /** Returns whether the row is {@link #PROBATIONARY}, and has had no second use. */
     static boolean isProbationary(long tag) {
-        return hasFlag(tag, PROBATIONARY) && getUseCount(tag) <= 1;
+        return hasFlag(tag, PROBATIONARY) && getUseCount(tag) == 0;
     }
 
     static int getDictionaryId(long tag) {

@@ -84,6 +84,25 @@ class RowCacheTest {
     }
 
     @Test
+    void missesOfAFullCacheSplitAlmostNoLeaves() {
+        store = openStore(CAPACITY_BYTES, 2 * CAPACITY_BYTES);
+        IntStream.range(0, 20_000).forEach(this::replaceRow);
+        IntSupplier ids = createSkewedIds(0, 1500);
+        countMisses(20_000, ids);
+        LeafTree rows = store.getMemory().getTree(Family.ROWS);
+        long mergeCount = rows.getMergeCount();
+
+        long missCount = 0;
+        for (int round = 0; round < 10; round++) {
+            store.getMemory().pool().setCapacityBytes(CAPACITY_BYTES + round % 2 * CAPACITY_BYTES / 128);
+            missCount += countMisses(2000, ids);
+        }
+
+        // The capacity is constant over the rounds, so each split has its merge.
+        assertThat(rows.getMergeCount() - mergeCount).isLessThan(missCount / 50);
+    }
+
+    @Test
     void warmerMakesAllRowsResidentDuringCheckpoints() {
         writeRowsAndReopen(20_000, 16 << 20);
         readRows(0, WARMING_MISS_COUNT);
@@ -161,10 +180,11 @@ class RowCacheTest {
         IntStream.range(0, 13_000).forEach(this::replaceRow);
         assertThat(countResidentRows(13_000)).isLessThan(9000);
 
-        for (int id = 0; id < 13_000; id += 10) {
+        // The first pass may still evict, until the capacity has grown by a quarter.
+        for (int id = 0; id < 2 * 13_000; id += 10) {
             store.adjustCache(8 << 20);
             runTicks(1);
-            readRows(id, id + 10);
+            readRows(id % 13_000, id % 13_000 + 10);
         }
 
         assertThat(countResidentRows(13_000)).isEqualTo(13_000);
