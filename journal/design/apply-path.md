@@ -77,6 +77,19 @@ Of the shapes of `scripts/benchmark-shapes`, most took 6 to 27% less CPU time. W
 
 The hottest instruction has 1.3% of apply's samples, and the hottest 26 have 12%. Misses on the range's state are 5.5%, and the hashes take 1.6 µs. So a denser state cannot reach 10 µs. That needs less executed code: a command that stays encoded and is merged by a plan for each schema version. It was not built, because it would be a second editor beside the one that collections, conditions and late writes need.
 
+A later profile, of three nodes of two cores at 50,000 writes/s, shows that the command is not the cause. A follower takes 7.2 µs for an entry, and so does the leader:
+
+| Part | µs on one follower |
+| --- | --- |
+| The store: prefetch, read and write of the row, and the change log | 2.1 |
+| View rows and their hashes | 0.9 |
+| Decoding, editing and encoding the row, and its hashes | 1.2 |
+| Write order, sessions and the change log's record | 0.9 |
+| **Decoding the command** | **0.3** |
+| The rest | 1.8 |
+
+An encoded command would save under 1 µs of a write's 83, so it was again not built.
+
 1.5 KB is below the outputs alone: the deltas take 780 bytes, the new and the old record 850, and the share of a checkpoint 400. They would have to be written into reused buffers of the store and the delta queues.
 
 | Not built | Reason |

@@ -128,3 +128,10 @@ At 60,000 writes/s on six nodes, `runtime`, `transport`, `raft`, `replication`, 
 An idle node of three takes 2.7% of a core without the compiler, 2.3 of it in the loop, which wakes 82 times a second (busy machine). Timers are 47% of the loop's time, received messages 17, polls 10, socket writes 9 and Raft's turns 6.
 The timers belong to a dozen protocols, of which the metadata service, Raft, the replicas and the load reports take 6 to 9% each. **1% is missed.** It needs all of them to stop while idle, which would also slow the detection of a failure.
 Aligning the nodes' timers would join their wake-ups, but also their election timeouts, so it was not tried.
+
+A second profile, two minutes after a start, again showed no timer above 9% of the loop, and much of their code still interpreted. Nothing was changed.
+
+## Collector pauses
+
+At 50,000 writes/s on three nodes of two cores, a write allocates 39 KB, of which no site has over a tenth. A node collects every 1.3 s, for 5 to 12 ms, and copies 10 MB. It promotes 3 to 4 MB, by the allocation profile mostly large arrays of `KeyChangeLog` and the log's index.
+Scanning 5,500 cards takes 2.5 ms, and copying 2.3. We expected one structure of many small objects, but the histogram has none. Pauses take 0.6% of the time, so they were left alone in favour of [the scheduling](real-time-scheduling.md).
