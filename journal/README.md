@@ -105,6 +105,7 @@ describes today's.
 - [Queued reads of blocks](design/block-reads.md)
 - [The disk tier below the memory layer](design/disk-tiers.md)
 - [Loading rows while their entries replicate](design/row-loads.md)
+- [Whole filters for base rows, and what else RocksDB's tier could gain](design/whole-filters.md)
 - [Tablets: rows outside RocksDB](design/tablets.md)
 - [Disk reservations](design/disk-reservations.md)
 - [Equal large cells share a record](design/shared-large-cells.md)
@@ -120,6 +121,8 @@ describes today's.
 - [Admission control](design/admission-control.md)
 - [Admission by cost](design/admission-by-cost.md)
 - [Writes at three and ten times the peak](design/overload-goodput.md)
+- [Why overload fed itself beyond memory](design/overload-beyond-memory.md)
+- [One scan for equal view reads](design/shared-reads.md)
 - [Admission at the range](design/local-admission.md)
 - [Measurements of overload](design/overload-measurements.md)
 - [Backpressure and priorities for clients](design/client-backpressure.md)

@@ -31,5 +31,5 @@ In a further pair, the page cache served RocksDB's misses, and no thread read fo
 
 ## Open
 
-- A feed's catch-up reads its rows one by one from the disk, even resident ones, because its snapshot does not use the cache. That took 7 and 10% of two overloaded clusters with tablets, and prolongs the overload.
+- A feed's catch-up read its rows one by one from the disk, even resident ones, because its snapshot did not use the cache. That took 7 and 10% of two overloaded clusters with tablets, and prolonged the overload. [It now uses the cache](overload-beyond-memory.md).
 - A small batch of queued reads costs about 10 µs a read in `io_submit` on this virtual machine. Submitting from the loop with `RWF_NOWAIT` would save the wake-ups, and was not tried.

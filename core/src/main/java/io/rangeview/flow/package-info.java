@@ -23,7 +23,7 @@
  * clients, and otherwise grows with the idle CPU time. While CPUs are idle, a probe is slow only at twice its delay
  * without maintenance. Its minimum follows from the node's size, so that a restore ends within an hour and a scrub
  * within a day ({@code MinimumRates}), up to a limit that protects clients. Copied rows also wait while the store's
- * flushes lag, and steps while a view range lags. All of it pauses, for at most half of the time, while live writes lag
+ * flushes lag, and steps while a view range lags. All but catch-ups pauses, for at most half of the time, while live writes lag
  * on the node or in any view range.
  *
  * <p>In a large cluster, few messages go to the same peer at once, and each socket write costs CPU time. So commit

@@ -27,6 +27,8 @@
  * <ul>
  *   <li>I8. A view replica answers only if all its segments are complete, exact and recently proven ({@code ViewGate},
  *       {@code ViewReader}).
+ *   <li>Equal reads share a scan only if its snapshot opens after all have joined, and its gate satisfies the last arrival
+ *       ({@code SharedReads}).
  * </ul>
  *
  * <p>A {@code SERIAL} read waits 1.3 s for its proofs, and writes yield to it only while the event loops are saturated.
