@@ -136,7 +136,7 @@ public record Table(
     }
 
     public int countDroppedColumns() {
-        return nextColumnId - getColumns().size();
+        return nextColumnId - partitionKey.size() - clusteringKey.size() - staticColumns.size() - regularColumns.size();
     }
 
     public boolean hasStaticColumns() {

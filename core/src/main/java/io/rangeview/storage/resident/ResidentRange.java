@@ -38,6 +38,11 @@ final class ResidentRange extends ForwardingRangeStore {
     }
 
     @Override
+    public int getBulkWriteBytes() {
+        return store.getBulkWriteBytes();
+    }
+
+    @Override
     public boolean hasOwnFiles() {
         return files.hasOwnFiles();
     }

@@ -60,6 +60,13 @@ final class DeferredRowsTest {
         }
     }
 
+    @Test
+    void rangeHasTheBulkWriteSizeOfItsStore() {
+        ResidentStore store = createStore(false);
+
+        assertThat(store.forRange(RangeBounds.ALL_TOKENS).getBulkWriteBytes()).isEqualTo(store.getBulkWriteBytes());
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesSortedMap(long seed) {
