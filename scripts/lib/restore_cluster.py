@@ -77,6 +77,12 @@ def read_thread_name(thread_directory: Path) -> str:
         return ""
 
 
+def find_jdk() -> str:
+    """Returns the JDK that the launcher uses."""
+    script = 'project_directory=$1; source "$1/scripts/lib/toolchain.sh"; find_jdk'
+    return subprocess.check_output(["bash", "-c", script, "bash", PROJECT_DIRECTORY], text=True).strip()
+
+
 class Cluster:
     def __init__(self, directory: Path, node_count: int, arguments: argparse.Namespace) -> None:
         self.directory = directory
@@ -102,7 +108,7 @@ class Cluster:
 
     def create_client_command(self, mode: str, *numbers: int) -> list[str]:
         distribution = os.environ.get("RANGEVIEW_DISTRIBUTION", PROJECT_DIRECTORY / "cli/target/builds/current")
-        java = [f"{os.environ['JAVA_HOME']}/bin/java", "-XX:+UseZGC", "-Xmx2g", "-cp", f"{distribution}/rangeview.jar"]
+        java = [f"{find_jdk()}/bin/java", "-XX:+UseZGC", "-Xmx2g", "-cp", f"{distribution}/rangeview.jar"]
         java += ["--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
         java += [f"-Dpartition.rows={self.arguments.partition_rows}", f"-Dfull.views={self.arguments.full_views}"]
         java += [f"-Dcluster.directory={self.directory}/cluster"] if self.tls_context else []
