@@ -11,7 +11,7 @@ Six nodes with witnesses hold one range of `small` rows. `bench` sends uniform w
 | 500,000 (200 MB) | The same, with half the slice size | The same | 2,000 | 3 s | 0 | 8 s | 0 |
 | 2,800,000 (1.1 GB) | 82c770ae | The same | 2,000 | 5.5 s | 0 | 28 s | 0 |
 
-**The target of 5 GB was not measured.** Its one attempt hit the driver script's own timeout while loading, at 12.66 of 13 million rows. By then one replica had 262,144 slices, and two still had 65,536.
+**At the target of 5 GB, only writes have [met their limit](#a-survivor-that-lags).** The first attempt hit the driver script's own timeout while loading, at 12.66 of 13 million rows. By then one replica had 262,144 slices, and two still had 65,536.
 
 The sizes assume 400 bytes a record. The survivor served within about a second each time. Writes then wait for the replacement, which is chosen after 2 s.
 In the third run the dead nodes returned, a replica and a witness were stopped, the leader was killed, and the two restarted: no read failed, and writes waited for the leader.
@@ -25,6 +25,10 @@ A later attempt loaded 13 million rows (8.6 GiB stored) at 52,000 a second, on a
 
 A load at the peak rate is limited by the faster two replicas, so the third falls behind: after 1.5 million rows, one view replica lagged by 48 s. `status` reports that. In that run an up-to-date replica survived, on cores at a load
 average of 80: writes stopped for 4 s, and 310 reads were refused as `Overloaded` when they resumed.
+
+A second attempt, at 45dc795f, loaded at 44,000 a second and then waited under 3,000 writes a second. **The cluster was still not healthy 170 s after the load,** when the script killed the two anyway. With 12 GiB in the survivor's base
+store, it served alone after 1 s, and **writes stopped for under 4 s. View reads were refused from the first second through all 35** (61,527 with the lag probes). So the survivor's view replica was probably the one that had not caught up;
+the problems of `status` were not printed. The running checks found no violation, and the final check was cut off. Refused reads from a healthy start are still not measured at this size: load below the peak rate for that.
 
 With 700,000 rows, signals kept the survivor stopped for most of the load. After the two deaths, writes resumed for good at 31 s and view reads at 45 s, without an operator, and the final check found no violation.
 
