@@ -1,7 +1,7 @@
 # Tablets: rows outside RocksDB
 
-**State.** New stores get tablets with `experimental_tablets: true`, once the data directory requires feature version 8. **They are not adopted.** A cluster took 26% less CPU time than on RocksDB with `small` rows,
-but only 7 to 15% less with `projected`, where it also moved more bytes. Adoption needs a quarter. See [the second design](#the-second-design-runs-on-the-disk).
+**State.** New stores get tablets with `experimental_tablets: true`, once the data directory requires feature version 8. **They are not the default.** Beyond memory, six nodes reached a fifth more writes than on RocksDB, with 30% less disk traffic.
+But they took only 7 to 16% less CPU time, and adoption needs a quarter. Large replicas are also copied more slowly. See [the third design](#the-third-design-fewer-bytes).
 
 **Problem.** Beyond memory, RocksDB's reads took 47 of 328 µs a write, and its flushes and compactions 66. A cold page reads every level, and no read is asynchronous.
 `io.rangeview.storage.tablet` describes the layout and its invariants.
@@ -133,6 +133,87 @@ The collector's share came from an elastic heap: 135 MB were live in 200 MB, so 
 
 **Neither reached its steady state:** RocksDB's levels were still filling, and the tablets' first rewrite of all main extents had at most begun. With it we expect about 6 bytes. Base rows and a load in random order were not run at this size.
 
+## The third design: fewer bytes
+
+With the second design, six idle nodes peaked at 41,080 writes/s on only 9.4 of 12 cores: 26.9 KB a write saturated the disk at 1.1 GB/s. RocksDB reached 31,650.
+
+### Where the bytes went
+
+Three nodes of `1g` with 925,000 `small` rows have the small cells of that cluster, without its 2 KB of manifests. Each column is one run on a busy machine, which hardly affects bytes.
+
+| KB a write | Second design | Merges (1, 2) | And compression, windows and direct submission (3 to 5) |
+| --- | --- | --- | --- |
+| Merges: read; written | 4.2 to 9.6; 2.2 to 5.6 | 4.8 to 5.5; 2.2 to 2.4 | **3.3 to 3.8; 1.5 to 1.7** |
+| Runs written | 2.9 | 3.0 | **2.0** |
+| Loads of base rows, and pages | 5.8 to 7.9 | 6.2 to 6.4 | **3.5 to 3.8** |
+| All traffic | 16.6 to 26.3 | 17.5 to 18.9 | **11.9 to 12.7** |
+| CPU µs a write at the peak: merges; checkpoints; the reading thread | 10.1; 8.5; 13.8 | 8.5; 8.4; 15.1 | 6.0; 12.1; 10.2 |
+
+1. **Main extents are rewritten in different rounds.** All tablets reached their limit of delta extents in the same round, so the merges alternated between 6 and 15 KB a write. Each main extent's random id now moves its limit by up to a third.
+2. **Twelve runs instead of six,** and delta extents of up to half the main one. By calculation the merges move 2.3 bytes for each byte of a run instead of 3.4. Pages pay for it: with 9,000,000 `small` rows, whose pages mostly miss, the two effects about cancel.
+3. **Values are compressed once,** when they enter the store. See below.
+4. **A window fits the page's limit.** Counters showed that pages of 500 rows made most of the bytes of pages. They took windows of 56, 112 and 224 KB for 200 KB of rows, and read each run three times. We had guessed that the runs' padding was the cause.
+5. **A page submits its own reads,** which saves two wake-ups, and keeps it from delaying the loads of writes.
+
+Changes 3 to 5 were measured only together. The runs show compression's own gain: a third.
+
+| Compression | Cost for a row of 370 bytes: encode; decode | Size | |
+| --- | --- | --- | --- |
+| Zstandard for each block | Each merge would decode and encode all its bytes: about 26 µs a write. Reasoned | | |
+| LZ4, or key prefixes | The benchmark's text has no repetitions, and prefixes are 4% of a view row. Reasoned | | |
+| Zstandard for each value, with a dictionary | 1.9; 1.0 µs | 249 | |
+| **A Huffman code for each value** | **0.33; 0.68 µs** | 243 | Merges copy the stored bytes |
+
+The benchmark's text has 16 letters, which suits an entropy coder: text with long repetitions would compress better with Zstandard. The codes are trained from samples, and random bytes stay as they are.
+Two interleaved streams then cut the decoding from 0.68 to 0.47 of Zstandard's time, for 2 bytes. Compression costs about 4 µs a write in checkpoints, and returns about 2 in merges.
+
+We did not keep the runs of views in the page cache. It would save about 2 KB a write. But a direct write that meets a cached page of the same file can fail the next sync, so the runs would need files of their own.
+
+### Six nodes
+
+An idle machine, 12 cores, nodes of `1g` in a cgroup of 7,680 MiB, one build for both tiers. **Each tier had one run,** with windows of 15 to 25 s after its load and 40 s of warm-up, and no final check. No read was wrong.
+
+| | Writes/s | CPU µs a write | Write p50; p99, ms | Disk KB a write: read; written |
+| --- | --- | --- | --- | --- |
+| `projected`, RocksDB | Peak 32,980 | 307 | 22; 121 | 14.8; 10.9 |
+| Tablets | **Peak 40,150** | **257** | 17; 126 | **11.1; 6.9** |
+| RocksDB | 28,000 | 362 | 12.5; 237 | 15.7; 11.5 |
+| Tablets | 28,000 | **337** | 7.0; 158 | 10.5; 7.0 |
+| Tablets with `ThreadBlockReader`, after a restart | 28,000 | 365, of which 58 in the JIT compiler | 11.8; 127 | 9.7; 6.8 |
+| Tablets | 40,000 | 265 | 19; 303 | 11.1; 6.5 |
+| Tablets | 50,000: **not held,** 39,980 with 60,190 errors | 276 | Seconds | 11.3; 6.5 |
+| `small`, 9,000,000 rows, tablets | Peak 27,350, with a profiler | 365 | 26; 198 | 23.7; 8.4 |
+| | 18,000 | 476 | 5.3; 29 | 22.9; 9.1 |
+
+RocksDB's run with `small` rows reached its timeout of 320 s without a result; that of tablets took 279 s. Both `projected` runs had background reads, of 3.6 and 1.5 KB a write, probably the scans that fill the slice digests after a load.
+One node of the RocksDB run served no view read. **All targets are missed:** 50,000 writes/s, 190 µs, 14 KB and the p99.
+
+**The tier does not cause the p99.** In a wall-clock profile of three saturated nodes, the checkpoint threads were idle for 56 and 72% of the time, the merger for 80%, and no writer waited for room. At 28,000 writes/s, under 1% of the log's syncs took 4 ms.
+Both tiers have the same spikes. Loads, merges and checkpoints take 35 µs of the 257 on tablets, and 87 of the 307 on RocksDB, so a tier that cost nothing would still miss 190.
+The collector took 26 µs against RocksDB's 6. Its heap stayed near the threshold of marking, with 108 MB live, of which the tablets had 15. We did not find why RocksDB's did not.
+
+The files have `O_NOATIME`, so that no read waits for the journal. After that run, lookups began to overlap the cache misses of the runs' filters. Neither was measured by itself.
+
+### Write amplification
+
+**The store of 30 GB was not run again.** A model with its ratio has 5,000,000 rows of 400 random bytes and checkpoints of 4 MiB, and so reaches the steady state. One run each, on a busy machine:
+
+| Bytes written for a row's byte; CPU µs a row | RocksDB, view | RocksDB, base | Tablets, view | Tablets, base |
+| --- | --- | --- | --- | --- |
+| A load in random order | 11.3; 11.0 | 14.2; 16.6 | **4.2; 4.9** | **4.2; 5.8** |
+| Uniform overwrites, the second half | 14.3; 14.9 | 15.2; 19.2 | **4.8; 5.5** | **4.7; 8.2** |
+| Space over the rows | 1.11 | 1.14 | 1.36 | 1.36 |
+| A cold page of 120 rows without a limit: CPU µs; KB | 590; 108 | | 330; **237** | |
+| A cold row in a batch of 16: CPU µs | | 125 | | 31 |
+
+RocksDB's files are small at this scale, which may flatter tablets. At 29 GB it had reached 11.6 bytes.
+
+### Memory and damage
+
+The indexes and filters took 0.7% of the rows on the heap, without a bound, so 40 GB of small rows would have exhausted a `1g` node. They are now a cache of a twelfth of the heap for each store, and a miss costs a second read.
+A confirmed bad sector, a truncated file and a missing one are salvaged in place, like a failed checksum. Wide damage of views deletes their ranges; that of base rows takes a copy of all that is readable.
+The test of a missing file found that a store that failed to open left the other one locked, so the node exited.
+
 ## Tests
 
 `TabletCrashTest` cuts the power before every file operation, with dropped, torn and reordered writes. It passed 120 seeds. Each of these inserted defects failed it:
@@ -153,8 +234,7 @@ In half of the simulation's seeds, real tablets serve the rows of the simulated 
 
 ## Before adoption
 
-1. Less disk traffic, and a p99 that is no worse than RocksDB's. Then three paired runs.
-2. Restores through the bulk writer, and a copy of large cells without range stores. Builds and restores have not been timed on tablets.
-3. A read error still costs a copy of the whole store, and a missing file the whole store.
-4. A build's overlapping chunks are merged like checkpoints.
-5. An independent attack, all 200 power losses of real machines, and the conversion of old stores.
+1. A quarter less CPU time than on RocksDB, in three paired runs, and the store of 30 GB.
+2. Replicas that are copied as fast as the files of range stores.
+3. Builds and restores of backups have not been timed on tablets. A build's overlapping chunks are merged like checkpoints.
+4. An independent attack, all 200 power losses of real machines, and the conversion of old stores.
