@@ -35,7 +35,7 @@ class ViewStoreSalvageTest {
 
     @BeforeEach
     void storeRows() throws InterruptedException {
-        cluster = EmbeddedCluster.startCluster(root, 3, Map.of("require_credentials", true));
+        cluster = EmbeddedCluster.startCluster(root, 3, Map.of("require_credentials", true, "experimental_tablets", false));
         viewDirectory = cluster.getDataDirectory(NODE_NUMBER).resolve("view");
         try (CqlSession session = cluster.openSession(cluster.getCredentials().password())) {
             session.execute(
