@@ -214,6 +214,19 @@ The indexes and filters took 0.7% of the rows on the heap, without a bound, so 4
 A confirmed bad sector, a truncated file and a missing one are salvaged in place, like a failed checksum. Wide damage of views deletes their ranges; that of base rows takes a copy of all that is readable.
 The test of a missing file found that a store that failed to open left the other one locked, so the node exited.
 
+### A replaced node
+
+`scripts/benchmark-restore`, three nodes of `2g` on six exclusive cores of a busy machine, eight ranges, two restores each. RocksDB had range stores, through a lower `range_store_min_size`.
+
+| | RocksDB, as files | Tablets, as rows |
+| --- | --- | --- |
+| 300,000 rows of 6.4 KB: seconds; CPU s a GB | 4.7 and 5.3; 6.2 and 6.5 | **8.7 and 8.7; 11.9 and 11.1** |
+| 2,000,000 small rows with two views | 7.7 and 9.2; 23 and 24 | **13.1 and 14.1; 37 and 37** |
+| A backup of each, MB/s a node | 235; 154 | 227; 145 |
+
+**So a replacement takes 1.7 times as long.** The profile is flat: the JIT compiler has a third, and the tier about a tenth. The rest is the protocol of rows, which RocksDB also uses for a range below 1 GiB.
+A faster tier would not close the gap. Each range store would need its own tablets, so that its descriptors commit with its state and its files can be sent. That was not built.
+
 ## Tests
 
 `TabletCrashTest` cuts the power before every file operation, with dropped, torn and reordered writes. It passed 120 seeds. Each of these inserted defects failed it:
@@ -228,6 +241,8 @@ The double merge passed at first, because the test's batches were too small for 
 `TabletFaultTest` fails if a checksum omits the extent's id or the offset. The contract found one real bug: a small record in the padding after one of 3 MiB overflowed its 16-bit offset.
 
 All of them still fail with the second design, and so do an adoption over other rows and the absorption of an adopted segment. An adoption of deleted rows and a lost delta extent passed at first, so `TabletMergerTest` has a test for each.
+
+The third design's tests fail with each of seven defects: codes that are not stored, or not reused; an unbounded index cache; an ignored limit; a salvage that skips any read error; an index that prevents the start; a short read taken as whole.
 
 In half of the simulation's seeds, real tablets serve the rows of the simulated tier, and lose power by themselves. They take no simulated time, so the seeds keep their schedules; they do not slow a simulated node either.
 `chaos --nodes 4 --seed 11` passed eight faults with tablets, among them a full disk, in one run. It damages no tablet file.

@@ -35,7 +35,9 @@ class RangeStoreTest {
     @BeforeEach
     void storeRows() throws InterruptedException {
         cluster = EmbeddedCluster.startCluster(
-                root, 3, Map.of("require_credentials", true, "range_store_min_size", "64k", "experimental_tablets", false));
+                root,
+                3,
+                Map.of("require_credentials", true, "range_store_min_size", "64k", "experimental_tablets", false));
         try (CqlSession session = openSession()) {
             session.execute(
                     "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");

@@ -35,7 +35,8 @@ class ViewStoreSalvageTest {
 
     @BeforeEach
     void storeRows() throws InterruptedException {
-        cluster = EmbeddedCluster.startCluster(root, 3, Map.of("require_credentials", true, "experimental_tablets", false));
+        cluster = EmbeddedCluster.startCluster(
+                root, 3, Map.of("require_credentials", true, "experimental_tablets", false));
         viewDirectory = cluster.getDataDirectory(NODE_NUMBER).resolve("view");
         try (CqlSession session = cluster.openSession(cluster.getCredentials().password())) {
             session.execute(

@@ -8,7 +8,7 @@ import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The part of an extent that stays in memory, in its stored form. Immutable.
+ * The part of an extent that the {@link IndexCache} holds, in its stored form. Immutable.
  *
  * <pre>
  * checksum (4 bytes), block count (4), record count (4), deletion count (4)

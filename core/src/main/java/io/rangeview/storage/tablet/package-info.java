@@ -2,7 +2,8 @@
  * A {@link io.rangeview.storage.DiskTier} that keeps rows in one sorted level of its own files, so that a row takes one read and a page
  * waits for the disk once. Its classes start no thread. See journal/design/tablets.md.
  *
- * <p>An <em>extent</em> is an immutable sequence of sorted records, in checksummed blocks. Only its block index and Bloom filter stay in memory.
+ * <p>An <em>extent</em> is an immutable sequence of sorted records, in checksummed blocks. Its block index and Bloom filter are cached on the heap.
+ * Values are compressed once, when they enter the store.
  * A <em>tablet</em> is a key interval with a main extent, and a few delta extents of later changes. The tablets cover all keys.
  *
  * <p>A checkpoint or a bulk write adds a <em>run</em>: its range deletions, and its rows in extents, the <em>segments</em>. Runs are numbered,
@@ -24,6 +25,7 @@
  *   <li>A block's checksum includes its extent's random id and its offset, so a lost or misdirected write is an error ({@code ExtentLocation}).
  *   <li>Only a merge removes a segment that may be adopted ({@code RunWriter}).
  *   <li>Reads and merges open no block that a newer range deletion covers, so that a salvage can hide damage ({@code LayeredCursor}).
+ *   <li>Each commit stores all codes that its values use ({@code ValueCodes}).
  * </ol>
  */
 @NullMarked
