@@ -8,7 +8,6 @@ import io.rangeview.storage.resident.StoreState.Pin;
 import io.rangeview.storage.resident.StoreState.RangeDeletion;
 import io.rangeview.storage.resident.StoreState.TierState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -52,7 +51,7 @@ final class Epochs {
         this.health = health;
         this.state = new StoreState(
                 tierEpoch + 1,
-                new Pin[0],
+                PinList.EMPTY,
                 new FlushPeriod(1, tierEpoch, new AtomicLong()),
                 new TierState(tierEpoch, Long.MIN_VALUE, List.of(), List.of()));
     }
@@ -144,7 +143,7 @@ final class Epochs {
 
     /** Returns the oldest tier version of any snapshot, also of one that is being opened. */
     synchronized long findMinTierVersion() {
-        return Arrays.stream(state.pins()).mapToLong(Pin::tierVersion).min().orElse(Long.MAX_VALUE);
+        return state.pins().stream().mapToLong(Pin::tierVersion).min().orElse(Long.MAX_VALUE);
     }
 
     synchronized void removePin(Pin pin) {

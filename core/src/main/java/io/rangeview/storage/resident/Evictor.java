@@ -149,9 +149,9 @@ final class Evictor {
             }
         }
         long evictableEpoch = initialState.tier().evictableEpoch();
-        sweptEpoch = initialState.pins().length == 0
+        sweptEpoch = initialState.pins().isEmpty()
                 ? evictableEpoch
-                : Math.min(evictableEpoch, initialState.pins()[0].includedEpoch());
+                : Math.min(evictableEpoch, initialState.pins().getFirst().includedEpoch());
     }
 
     /** Discards all that is cached of the keys of {@code bypass}. No snapshot from before its commit may be open. */

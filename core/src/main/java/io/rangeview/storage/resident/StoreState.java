@@ -4,7 +4,6 @@ import io.rangeview.codec.ByteSlice;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.RangeBounds;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,10 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * which a writer has kept a version, or the checkpoint after which the load's key was evicted.
  *
  * @param epoch is that of the writes that start now
- * @param pins ascend by epoch and by included epoch. Nobody changes the array
+ * @param pins ascend by epoch and by included epoch
  */
-@SuppressWarnings("ArrayRecordComponent")
-record StoreState(long epoch, Pin[] pins, FlushPeriod period, TierState tier) {
+record StoreState(long epoch, PinList pins, FlushPeriod period, TierState tier) {
 
     /**
      * An open snapshot or a running checkpoint, which sees the versions up to {@code epoch}.
@@ -71,23 +69,25 @@ record StoreState(long epoch, Pin[] pins, FlushPeriod period, TierState tier) {
 
     /** Returns whether a snapshot requires a version that it sees in {@code [versionEpoch, endEpoch)}, because its tier lacks it. */
     boolean isVersionRequired(long versionEpoch, long endEpoch) {
-        int index = findFirstPin(versionEpoch);
-        return index < pins.length && pins[index].epoch < endEpoch && pins[index].includedEpoch < versionEpoch;
+        int index = pins.findFirstPin(versionEpoch);
+        return index < pins.size() && pins.get(index).epoch < endEpoch && pins.get(index).includedEpoch < versionEpoch;
     }
 
     /** Returns what the snapshots need of the version with {@code tag}, which was overwritten at {@code endEpoch}. */
     VersionLog.Use findVersionUse(long tag, long endEpoch) {
         long versionEpoch = Tags.getEpoch(tag);
-        if (pins.length == 0 || pins[pins.length - 1].epoch < versionEpoch || Tags.hasFlag(tag, Tags.BOUNDARY)) {
+        if (pins.isEmpty() || pins.getLast().epoch < versionEpoch || Tags.hasFlag(tag, Tags.BOUNDARY)) {
             return VersionLog.Use.NONE;
         }
         if (!Tags.hasFlag(tag, Tags.CACHED) && isVersionRequired(versionEpoch, endEpoch)) {
             return VersionLog.Use.REQUIRED;
         }
-        for (int index = findFirstPin(endEpoch) - 1;
-                index >= 0 && pins[index].epoch >= versionEpoch && !pins[index].isObsolete(this);
+        for (int index = pins.findFirstPin(endEpoch) - 1;
+                index >= 0
+                        && pins.get(index).epoch >= versionEpoch
+                        && !pins.get(index).isObsolete(this);
                 index--) {
-            if (pins[index].isCaching) {
+            if (pins.get(index).isCaching) {
                 return VersionLog.Use.OPTIONAL;
             }
         }
@@ -96,7 +96,7 @@ record StoreState(long epoch, Pin[] pins, FlushPeriod period, TierState tier) {
 
     /** Returns whether a snapshot may see a version that ended at {@code endEpoch} or earlier. */
     boolean hasPinBefore(long endEpoch) {
-        return pins.length > 0 && pins[0].epoch < endEpoch;
+        return !pins.isEmpty() && pins.get(0).epoch < endEpoch;
     }
 
     /** Returns false if no snapshot sees an old version of the record with {@code tag}. */
@@ -142,30 +142,10 @@ record StoreState(long epoch, Pin[] pins, FlushPeriod period, TierState tier) {
     }
 
     StoreState addPin(Pin pin, FlushPeriod nextPeriod) {
-        Pin[] newPins = Arrays.copyOf(pins, pins.length + 1);
-        newPins[pins.length] = pin;
-        return new StoreState(epoch + 1, newPins, nextPeriod, tier);
+        return new StoreState(epoch + 1, pins.withPin(pin), nextPeriod, tier);
     }
 
     StoreState removePin(Pin pin) {
-        int index = findFirstPin(pin.epoch);
-        Pin[] newPins = Arrays.copyOf(pins, pins.length - 1);
-        System.arraycopy(pins, index + 1, newPins, index, newPins.length - index);
-        return new StoreState(epoch, newPins, period, tier);
-    }
-
-    /** Returns the index of the first pin that sees {@code versionEpoch}, or the number of pins. */
-    private int findFirstPin(long versionEpoch) {
-        int lowIndex = 0;
-        int highIndex = pins.length;
-        while (lowIndex < highIndex) {
-            int index = (lowIndex + highIndex) >>> 1;
-            if (pins[index].epoch < versionEpoch) {
-                lowIndex = index + 1;
-            } else {
-                highIndex = index;
-            }
-        }
-        return lowIndex;
+        return new StoreState(epoch, pins.withoutPin(pin), period, tier);
     }
 }
