@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadInstaller {
     private static final ByteSlice NO_VALUE = new ByteSlice();
-    private static final int CAPACITY_BYTES_PER_RECENT_LOAD = 1024;
+    private static final int CAPACITY_BYTES_PER_RECENT_LOAD = 512;
 
     private final ResidentMemory memory;
     private final Evictor evictor;

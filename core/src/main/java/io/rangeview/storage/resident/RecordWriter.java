@@ -116,7 +116,8 @@ final class RecordWriter {
         StoreState state = memory.getState();
         long versionEpoch = epoch;
         int flags;
-        int useCount = 0;
+        int useCount = usesPerWrite;
+        boolean isInserted = true;
         int spareBytes = 0;
         boolean isNewKey;
 
@@ -140,8 +141,10 @@ final class RecordWriter {
                     : isInPeriod && Tags.hasFlag(tag, Tags.NEW_KEY);
             boolean isKept = tryKeepVersion(tree, leaf, index, key, versionEpoch, state);
             flags = ((int) tag & Tags.GAP) | (isKept || state.mayUseOldVersions(tag) ? Tags.OLD_VERSIONS : 0);
-            // A row's first use does not count: its insertion, or the read and the write that follow its load.
-            boolean isFirstUse = isCached && Tags.isProbationary(tag);
+            // The read and the write that follow a row's load do not count as a use. A new row is likelier to be used
+            // again.
+            isInserted = Tags.hasFlag(tag, Tags.DELETION);
+            boolean isFirstUse = isCached && !isInserted && Tags.isProbationary(tag);
             flags |= isFirstUse ? Tags.PROBATIONARY : 0;
             useCount = Math.min(Tags.MAX_USE_COUNT, Tags.getUseCount(tag) + (isFirstUse ? 0 : usesPerWrite));
             spareBytes = LeafTree.SPARE_BYTES;
@@ -162,6 +165,9 @@ final class RecordWriter {
         probe.updateHint(leaf, index);
         leaf.unlatch();
         dirtyBytes += byteCount;
+        if (isInserted && !isDeletion && tree.hasRowsReadByKey()) {
+            evictor.getRowPolicy().recordInsert();
+        }
     }
 
     /** Moves the record at {@code index} to the version log if a snapshot uses it, and otherwise releases its overflow record. */

@@ -2,6 +2,7 @@ package io.rangeview.storage.resident;
 
 import io.rangeview.codec.ByteSlice;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Decides which of the rows that are read by key are compressed or evicted, by their use counts. It halves those at a rate that follows the
@@ -43,6 +44,9 @@ final class RowReplacementPolicy {
     /** A pass over the leaves takes as many reads as they have rows. Each pass counts the reads of a row as one use. */
     private static final int PASSES_PER_HALVING = 4;
 
+    /** An insert ages the counts like this many reads, so that the older rows of a load are unused when the newer ones need their memory. */
+    private static final int READS_PER_INSERT = 4;
+
     /** Growth by this fraction resets the level. Finding it again takes many visits. */
     private static final int GROWTH_DIVISOR = 4;
 
@@ -50,6 +54,7 @@ final class RowReplacementPolicy {
 
     private final LeafTree tree;
     private final PagePool pool;
+    private final LongAdder insertCount = new LongAdder();
 
     /** A lost update is corrected by the next one. */
     private volatile Level level = Level.COMPRESS_RARE;
@@ -107,6 +112,10 @@ final class RowReplacementPolicy {
                         || (isSaturated() && leaf.countUsedRecords() > leaf.getRecordCount() * 3 / 4));
     }
 
+    void recordInsert() {
+        insertCount.increment();
+    }
+
     /** Notes that the hand has visited a leaf, which {@code isPacked} unless it has stayed full. The caller holds the hand's lock. */
     void recordVisit(boolean isPacked, boolean hasFreedPage) {
         visitedCapacityBytes = pool.getCapacityBytes();
@@ -125,8 +134,9 @@ final class RowReplacementPolicy {
                         > capacityPageCount + capacityPageCount / GROWTH_DIVISOR) {
             level = Level.COMPRESS_RARE;
         }
-        for (int leafCount = 0; agedReadCount < readCount; leafCount++) {
-            agedReadCount = leafCount == MAX_AGED_LEAVES_PER_TICK ? readCount : agedReadCount + ageNextLeaf();
+        long dueCount = readCount + READS_PER_INSERT * insertCount.sum();
+        for (int leafCount = 0; agedReadCount < dueCount; leafCount++) {
+            agedReadCount = leafCount == MAX_AGED_LEAVES_PER_TICK ? dueCount : agedReadCount + ageNextLeaf();
         }
     }
 

@@ -64,11 +64,19 @@ class RowCacheTest {
 
     @Test
     void keepsItsRowsDuringOnePassOverOtherRows() {
+        IntStream.range(200_000, 220_000).forEach(this::writeRow);
         countMisses(60_000, createSkewedIds(0, 3000));
 
         IntStream.range(200_000, 220_000).forEach(this::replaceRow);
 
         assertThat(countResidentRows(3000)).isGreaterThan(3000 * 95 / 100);
+    }
+
+    @Test
+    void keepsTheLastRowsOfALoad() {
+        IntStream.iterate(40_000, id -> id >= 0, id -> id - 1).forEach(this::replaceRow);
+
+        assertThat(countResidentRows(3000)).isGreaterThan(3000 * 2 / 3);
     }
 
     @Test
