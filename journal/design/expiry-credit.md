@@ -35,3 +35,17 @@ in 30 s without any removal.
 
 With the resident store, two runs on a mostly idle machine gave 1.00, at 9,900 and 11,500 inserts/s. Two on a busy one had measured a far higher peak, and gave 0.72 and 0.67 at 18,600 and 21,100. So the result depends on how warm the nodes are
 when the peak is measured. In the last run, the expiry steps took 10% of a node's CPU time before their store writes. The 20 reads a second took 16%, because each steps over all of its view partition's deleted rows in RocksDB again, and looking up the absent rows of inserts took 7%.
+
+## With cheaper inserts
+
+The test now passes only where its peak is low. An idle machine that ran five clusters gave 0.99 and 0.98, at 15,200 and 14,800 inserts/s. Exclusive cores of a busy machine gave 0.86 at 19,800, and with a later build **0.65 at 27,200.**
+At 21,000/s the cores were over 90% busy. An insert took about 115 µs in the first 30 s, and 225 to 240 with its removal, once the store had outgrown its memory; 0.9 needs about 195.
+
+| Share of a node | Work |
+| --- | --- |
+| 12 to 13% | Expiry steps, of which 4 list the due keys from the table files |
+| 11% | Store writes of inserts and steps |
+| About 12% | Checkpoints, flushes and compactions |
+| 3 to 5% | Compressing rows that are read once more, by their expiry |
+
+No single line closes the gap, and [prefetching a step's rows](overload-beyond-memory.md#failed-attempts) gained nothing. While inserts are refused, so are a fifth or more of the reads: the partition's first rows have always just expired, and their proof takes over 1.3 s.

@@ -38,5 +38,7 @@ Collections paused each node for 5 to 11 ms, 2.5 times a second, which alone put
 
 ## What remains
 
+**The six nodes of the main job were not measured with these changes:** the one run on an idle machine is void, because its CPUs waited 2,547 s for the host. So the p99 there has no diagnosis.
+
 One replica can still fall seconds behind in overload, because refusals follow the second highest lag. It then counts as slow, and its pages are cold elsewhere.
 With 800,000 rows and uniform keys, on three nodes of `1g` that shared four cores, three and ten times the peak kept 95 and 92% of the peak before them, and 76 and 73% of the one after them. Collections paused a node for 5 to 22% of that time.

@@ -34,3 +34,18 @@ An otherwise idle machine ran the second step nine times for 16 s at each rate, 
 
 At ten times the peak, reading and refusing 400,000 requests/s takes about a tenth of the CPU time. Pages keep two thirds of their peak rate or more, and take 8%. Halving their share might gain four points, and was not tried.
 A closed loop that has once been refused, as on a cold node, can stay in the short queue for 10 s. The shorter queue extends that to loops with a latency from 50 ms on.
+
+## A tenth for reads
+
+Pages had kept 120 to 140% of their peak rate in overload, partly through [shared scans](shared-reads.md). Those are now charged, and reads get a tenth of the writes' cost instead of a sixth.
+An otherwise idle machine ran three such clusters side by side, beside two of the expiry test, with 30 s at each rate. The build had temporary histograms. Figures are writes/s, and pages/s in parentheses.
+
+| Cluster | Peak before | Three times | Ten times | Peak after | Shares of the higher peak |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 28,653 | 27,046 (3,758) | 32,357 (4,138) | 34,451 (3,825) | 79; 94% |
+| 2 | 26,699 | 23,816 (2,975) | 30,081 (3,743) | 33,052 (3,669) | 72; 91% |
+| 3 | 30,388 | 27,742 (3,597) | 31,995 (4,091) | 38,567 (4,288) | 72; 83% |
+| Exclusive cores of a busy machine | 45,980 | 41,616 (3,958) | 46,667 (5,376) | 45,957 (5,114) | 91; 101% |
+
+No read was unavailable, no request timed out, and all final checks passed. **Ten times the peak meets the target. Three times misses it in three of four runs.** That phase comes first, so it has the start's dip, and in those three the nodes were still getting faster:
+it kept 89 to 94% of the peak before it, from which the offered rates were derived. Pages still keep about their peak rate. The tenth's own gain was not isolated from other changes between the builds.

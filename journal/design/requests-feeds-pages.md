@@ -71,3 +71,18 @@ An idle virtual machine with 32 AMD EPYC vCPUs ran the builds alternately, three
 | Counts of both, and a filtering scan | 1.9, 1.9; 1.8, 1.5; 1.9, 1.6 | 1.2, 0.5; 1.1, 0.6; 1.0, 0.5 |
 
 Each time is the third of three in its run, and includes the client's start. The host was contended in 0.5.0's first run. The [suspected fall](admission-by-cost.md) of the page rate at 256 in flight was noise.
+
+## View lag at half of the required rate
+
+The targets are a p99 of 10 ms for the lag, and 20 ms for a `SERIAL` read. **Both are missed at that rate.** Each row is one run in memory, with temporary histograms and `SERIAL` reads. Figures are p50; p99 in ms.
+
+| Cluster | Lag | `SERIAL` read | From the leader's apply to a follower's | Followers' pacing delay, p50 |
+| --- | --- | --- | --- | --- |
+| Six nodes on 12 cores of an idle machine, 50,000 writes/s | 8.4; 39 | 11.7; 83 | 4.9; 35 | 10 |
+| Three nodes on six exclusive cores and tmpfs, 35,000 | 3.0; 30 | 4.8; 35 | 0.9; 9 | 0 |
+| The same, 22,000 | 2.3; 12 | 3.4; 12 | 0.7; 5 | 0 |
+
+The last two rows' client shared its cores with other work. In the first, a node counted as slow for part of the time, and [pacing](apply-pacing.md) had begun although the nodes used only 8.5 cores. A delay that grows with the square of the pressure
+would shorten that lag, and was not tried. Without pacing, the collector's pauses of 4 to 11 ms remain.
+
+Merging a page's futures was again not done: the whole request path of reads takes 2.6% of a node, against 4.7% for the scan and the projection.
