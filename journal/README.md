@@ -100,6 +100,7 @@ describes today's.
 - [One memory layer for writes and cached rows](design/resident-store.md)
 - [A trial of the resident store on real processes](design/resident-store-trial.md)
 - [The resident store as the only memory layer](design/resident-store-default.md)
+- [Which base rows stay in memory](design/row-replacement.md)
 - [A second trial of the resident store on real processes](design/resident-store-second-trial.md)
 - [Blob files](design/blob-files.md)
 - [Queued reads of blocks](design/block-reads.md)

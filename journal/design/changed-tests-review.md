@@ -56,7 +56,8 @@ It did not read the three storage benchmarks or the recordings of version 8. Ver
 | `RowCacheLoaderTest`: a load during flushes, a second load, the end at a full cache; `RowCacheTest`: growth, shrinking, bulk loads, old dictionaries | Deleted | **Not restored.** The resident store's tests cover a first load and borrowed pages, and its model test changes the capacity, but none asserts these cases |
 | `SliceDigestChecker` | Compares 32 bits of the stored record, and nothing if that is absent or behind the trimmed change log | **Restored later.** It also compares the digests in memory, which an audit uses, and requires a record beside them. Those have 32 bits |
 
-The three failures cost speed, not correctness, and are expected failures with one known issue.
+The three failures cost speed, not correctness. Only that of the uniform reads remains, as an expected failure with a known issue.
+`RowCacheTest` has since ported the cases of the loader, growth, shrinking, bulk loads and old dictionaries to the resident store, with bounds for its record size. They have had no review.
 
 **Following an intended behaviour:** `ConcurrencyLimiterTest` (the queue depends on latency), `InlineBudgetTest` (new constants), `UnreplaceableReplicaTest` (one entry fewer, still an exact count),
 `NodeHealthTest` (a node of two is slow only if it is behind), `ViewFilterTest` (`GROUP BY` exists), `SliceCheckTest` and two cases of `SliceDigestTest` (the audit by reads),
