@@ -91,6 +91,10 @@ describes today's.
 - [Advertising the range map as a token ring](design/token-advertising.md)
 - [Reading whole ranges](design/bulk-reads.md)
 - [Memtable or file ingestion for copied rows](design/bulk-writes.md)
+- [A view build sorts its rows once for each flush](design/deferred-rows.md)
+- [Restoring past the Raft logs](design/bulk-restore.md)
+- [One node with many small rows](design/dense-node.md)
+- [Large cells on the new data path](design/large-cell-rates.md)
 - [Wrong answers that no server can fix](design/indistinguishable-histories.md)
 
 ### Storage

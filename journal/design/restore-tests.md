@@ -17,7 +17,7 @@ No test had a memory limit. `--eviction-seconds 0.5` instead drops the stores' f
 | Range size | One range of 13.3 GB on 9 cores, TLS, 7,500 updates/s | **Failed.** No replica had extracted it, so it moved as rows: 128 MB/s and 25 CPU s a GB. An earlier run had not finished a restore after about 400 s. **Not repeated at that size after the fix** |
 | | Busy. 3.2 GB, before any change | 232, 237 and 209 MB/s. The updates had a p99 of **4.6 s**, measured from 12 s after a cold start |
 | Duration | Busy, with a load average of 75 to 95. One range of 5 GB, nine times, TLS, 7,500 updates/s | 46 GB took 8.7 minutes from the kills until healthy, against a limit of 27. So 116 GB project to 22 minutes. The copies ran at 118 to 186 MB/s. None of 4 million updates failed, but their p99 was **6.8 s**, for an unknown reason |
-| Row count | 75 million small rows, on 15 cores for 480 s, and in partitions of 128 on 24 cores for 640 s | **No result: neither load finished.** The second had 4.5 GB on disk after 60 s, and only 7.4 GB at the end. We did not find out why |
+| Row count | 75 million small rows, on 15 cores for 480 s, and in partitions of 128 on 24 cores for 640 s | **No result: neither load finished.** The second had 4.5 GB on disk after 60 s, and only 7.4 GB at the end. [Two limits](dense-node.md) were found later |
 | Worst pacing | `MaintenanceBudgetTest` | **Its cost was too low, now fixed** |
 
 ## Faults

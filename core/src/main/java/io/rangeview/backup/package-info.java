@@ -5,8 +5,8 @@
  * continues from the finished ranges. A backup first copies each range at a time of its own. It then opens a snapshot
  * of every range while no logged batch is unfinished ({@code BackupCut}), and adds what has changed. It takes the
  * schema from after those snapshots, which fits them all because ids are never reused. A restore checks the files,
- * sends the rows through the Raft logs into hidden tables ({@code StagedTables}), and gives those their names and views
- * in one schema change.
+ * fills hidden tables ({@code StagedTables}), if possible past the Raft logs ({@code BulkLoad}), and gives those their
+ * names and views in one schema change.
  *
  * <p>While a continuous backup runs, apply appends each new row version to an image log, and the metadata leader copies
  * those logs to the location in rounds ({@code Archiver}). A restore to a time takes each range's entries up to that

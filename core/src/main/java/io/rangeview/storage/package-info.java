@@ -29,7 +29,7 @@
  *
  * <p>The view store caches the key intervals that reads scan, and writes update those in place. Once a node's views are
  * larger than that cache, all pages of a partition go first to one of its replicas, so the cluster caches each row once
- * ({@code CacheAffinity}). Scrubs and copies read the files.
+ * ({@code CacheAffinity}). Scrubs and copies of stored rows read the files. A build may use cached base rows.
  *
  * <p>One class divides a node's free disk space ({@code DiskReservations} (journal/design/disk-reservations.md)). As a
  * disk fills, it first gets no further replicas. Then bulk work stops, then writes that add data, and last the work

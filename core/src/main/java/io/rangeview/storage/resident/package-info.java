@@ -19,6 +19,7 @@
  *   <li>A load is installed only if its tier has all that may have been evicted, and never replaces a record ({@code LoadInstaller}).
  *   <li>An eviction clears the gap flag that would otherwise cover the evicted key ({@code Evictor}).
  *   <li>Nothing cached is used for keys that the tier gets without a checkpoint, until it has been discarded ({@code Bypasses}).
+ *   <li>A deferred row is hidden until its checkpoint, and durable with that checkpoint's other records ({@code DeferredRows}).
  *   <li>A snapshot that is not caching reads from its tier all that the tier has, so that scrubs and copies find damaged files ({@code
  *       ReadView}).
  *   <li>A hint is only a guess: its user compares the key, or the leaf's bounds, under the leaf's stamp or latch ({@code GroupSearch},
