@@ -1,13 +1,11 @@
 package io.rangeview.view.watch;
 
 import io.rangeview.memory.MemoryAccount;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * {@link ExpirySearch}. Keys are suffixes after {@link #getPrefix}. Thread-safe.
  */
 final class PartitionWatch {
-    static final int OVERHEAD_BYTES = 1024;
+    static final int OVERHEAD_BYTES = 1536;
     private static final int ENTRY_OVERHEAD_BYTES = 160;
     private static final int ACCOUNT_SHARE_DIVISOR = 4;
 
@@ -38,13 +36,12 @@ final class PartitionWatch {
     private final byte[] prefix;
     private final int trailerBytes;
     private final MemoryAccount memory;
-    private final NavigableMap<Long, byte[]> keysBySequence = new TreeMap<>();
-    private final Map<byte[], Long> sequencesByKey = new TreeMap<>(Arrays::compareUnsigned);
     private final Map<Integer, List<byte[]>> pendingKeysByShard = new HashMap<>();
     private final Map<byte[], Expiry> expiriesByKey = new TreeMap<>(Arrays::compareUnsigned);
     private final NavigableSet<Expiry> expiries = new TreeSet<>(
             Comparator.comparingLong(Expiry::seconds).thenComparing(Expiry::key, Arrays::compareUnsigned));
 
+    private ChangedKeys changedKeys;
     private volatile long sequence;
     private volatile long @Nullable [] initialWriteNumbers;
     private long minSequence;
@@ -95,6 +92,7 @@ final class PartitionWatch {
         this.prefix = prefix;
         this.trailerBytes = trailerBytes;
         this.memory = memory;
+        this.changedKeys = new ChangedKeys(id);
     }
 
     long getId() {
@@ -162,7 +160,7 @@ final class PartitionWatch {
             firstDroppedSeconds = Long.MAX_VALUE;
         }
         if (hasDueExpiry(lastSeconds) && startSequence != Long.MAX_VALUE) {
-            int count = listNumberedChanges(startSequence, maxCount).size();
+            int count = changedKeys.listChanges(startSequence, maxCount).size();
             for (; count < maxCount && hasDueExpiry(lastSeconds); count++) {
                 addChange(expiries.getFirst().key());
             }
@@ -181,7 +179,7 @@ final class PartitionWatch {
         if (isClosed || startSequence < minSequence) {
             return null;
         }
-        List<Change> changes = listNumberedChanges(startSequence, maxCount);
+        List<Change> changes = changedKeys.listChanges(startSequence, maxCount);
         pendingKeysByShard.values().stream()
                 .flatMap(List::stream)
                 .limit(maxCount - changes.size())
@@ -220,13 +218,13 @@ final class PartitionWatch {
         }
         removeExpiry(expiry.key());
         while ((expiries.size() >= MIN_EXPIRY_COUNT && isMemoryScarce())
-                || !tryReserveEntry(expiry.key(), expiryBytes)) {
+                || !tryReserveEntry(countEntryBytes(expiry.key()), expiryBytes)) {
             if (expiries.isEmpty() || expiries.getLast().seconds() <= expiry.seconds()) {
                 firstDroppedSeconds = Math.min(firstDroppedSeconds, expiry.seconds());
                 return;
             }
             dropLastExpiry();
-            if (tryReserveEntry(expiry.key(), expiryBytes)) {
+            if (tryReserveEntry(countEntryBytes(expiry.key()), expiryBytes)) {
                 break;
             }
         }
@@ -260,7 +258,7 @@ final class PartitionWatch {
 
     /** Drops some of the changes that {@link #advanceAge} has given up, and returns whether others remain. */
     synchronized boolean dropAgedChanges() {
-        for (int count = 0; !keysBySequence.isEmpty() && keysBySequence.firstKey() <= agedSequence; count++) {
+        for (int count = 0; !changedKeys.isEmpty() && changedKeys.getFirstSequence() <= agedSequence; count++) {
             if (count == MAX_DROPPED_COUNT) {
                 return true;
             }
@@ -278,57 +276,40 @@ final class PartitionWatch {
         return !expiries.isEmpty() && expiries.getFirst().seconds() <= lastSeconds;
     }
 
-    private List<Change> listNumberedChanges(long startSequence, int maxCount) {
-        List<Change> changes = new ArrayList<>();
-        for (Map.Entry<Long, byte[]> entry :
-                keysBySequence.tailMap(startSequence, false).entrySet()) {
-            if (changes.size() == maxCount) {
-                break;
-            }
-            changes.add(new Change(entry.getValue(), entry.getKey()));
-        }
-        return changes;
-    }
-
     private void addChange(byte[] key) {
         removeExpiry(key);
         long newSequence = sequence + 1;
         sequence = newSequence;
-        Long oldSequence = sequencesByKey.get(key);
-        if (oldSequence != null) {
-            keysBySequence.remove(oldSequence);
-        } else if (!tryReserveChange(key)) {
+        if (changedKeys.containsKey(key) || tryReserveChange(key)) {
+            changedKeys.putKey(key, newSequence);
+        } else {
             minSequence = newSequence;
-            return;
         }
-        sequencesByKey.put(key, newSequence);
-        keysBySequence.put(newSequence, key);
     }
 
     private boolean tryReserveChange(byte[] key) {
-        while (!tryReserveEntry(key, changeBytes)) {
-            if (keysBySequence.isEmpty()) {
+        long entryBytes = countChangeBytes(key.length);
+        while (!tryReserveEntry(entryBytes, changeBytes)) {
+            if (changedKeys.isEmpty()) {
                 return false;
             }
             dropFirstChange();
         }
-        changeBytes += countEntryBytes(key);
+        changeBytes += entryBytes;
         return true;
     }
 
-    private boolean tryReserveEntry(byte[] key, long usedBytes) {
-        long entryBytes = countEntryBytes(key);
+    private boolean tryReserveEntry(long entryBytes, long usedBytes) {
         return !isClosed
                 && usedBytes + entryBytes <= memory.getMaxBytes() / ACCOUNT_SHARE_DIVISOR
                 && memory.tryReserveBytes(entryBytes);
     }
 
     private void dropFirstChange() {
-        Map.Entry<Long, byte[]> first = keysBySequence.pollFirstEntry();
-        sequencesByKey.remove(first.getValue());
-        minSequence = first.getKey();
-        changeBytes -= countEntryBytes(first.getValue());
-        memory.releaseBytes(countEntryBytes(first.getValue()));
+        minSequence = changedKeys.getFirstSequence();
+        long entryBytes = countChangeBytes(changedKeys.removeFirstKey());
+        changeBytes -= entryBytes;
+        memory.releaseBytes(entryBytes);
     }
 
     private void dropLastExpiry() {
@@ -348,8 +329,7 @@ final class PartitionWatch {
     private void invalidatePositions() {
         minSequence = sequence + 1;
         sequence = minSequence;
-        keysBySequence.clear();
-        sequencesByKey.clear();
+        changedKeys = new ChangedKeys(id);
         expiries.clear();
         expiriesByKey.clear();
         firstDroppedSeconds = Long.MAX_VALUE;
@@ -358,6 +338,11 @@ final class PartitionWatch {
         memory.releaseBytes(changeBytes + expiryBytes);
         changeBytes = 0;
         expiryBytes = 0;
+    }
+
+    /** A short key counts as much as its expiry, which also limits the time of a copy of {@link ChangedKeys} under the lock. */
+    private static long countChangeBytes(int keyLength) {
+        return Math.max(ENTRY_OVERHEAD_BYTES + (long) keyLength, ChangedKeys.countMaxBytes(keyLength));
     }
 
     private static long countEntryBytes(byte[] key) {

@@ -61,6 +61,10 @@ class PartitionWatchTest {
         assertThat(watch.listChanges(10, 11, 100).hasAllExpiries()).isFalse();
         watch.releaseSearch(search, null);
         assertThat(watch.listChanges(10, 11, 100).hasAllExpiries()).isTrue();
+        assertThat(memory.getUsedBytes()).as("bytes of the 10 changes").isEqualTo(memory.getMaxBytes() / 4);
+
+        followForIntervals(10, 17);
+        assertThat(memory.getUsedBytes()).isZero();
     }
 
     @Test
