@@ -2,6 +2,7 @@ package io.rangeview.table.snapshot;
 
 import io.rangeview.codec.DecodingException;
 import io.rangeview.schema.KeyRange;
+import io.rangeview.schema.RowKeys;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.Store;
 import io.rangeview.storage.StoreIterator;
@@ -13,6 +14,7 @@ import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.entry.SchemaCache;
 import io.rangeview.table.image.ImageKeys;
 import io.rangeview.table.image.ImageRecordScan;
+import io.rangeview.table.internal.InternalTables;
 import io.rangeview.table.row.BaseRow;
 import io.rangeview.table.row.Cell;
 import io.rangeview.table.row.DriftException;
@@ -193,6 +195,15 @@ public final class RangeScan implements AutoCloseable {
         remainingTableIds.removeAll(omittedTableIds);
     }
 
+    /** Returns the stored record at {@code key}, or null. The change log also names rows of dropped tables, which the snapshot cannot read. */
+    byte @Nullable [] readRecord(byte[] key) {
+        return InternalTables.isStored(
+                        RowKeys.getTableId(key), state.getSchema().getSchema())
+                ? snapshot.get(Family.ROWS, key)
+                : null;
+    }
+
+    /** The result can read only the rows of the schema's tables, the change log and the image logs. */
     public StoreReader getSnapshot() {
         return snapshot;
     }

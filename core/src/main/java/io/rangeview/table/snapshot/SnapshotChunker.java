@@ -2,7 +2,6 @@ package io.rangeview.table.snapshot;
 
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
-import io.rangeview.storage.Family;
 import io.rangeview.storage.StoreIterator;
 import io.rangeview.table.changelog.ChangeLogRecord;
 import io.rangeview.table.changelog.ColumnMask;
@@ -226,7 +225,7 @@ public final class SnapshotChunker {
             Map.Entry<byte[], ColumnMask> changedRow = changedRows.pollFirstEntry();
             byte[] key = changedRow.getKey();
             changedRowBytes -= CHANGED_ROW_OVERHEAD_BYTES + key.length;
-            byte[] record = scan.getSnapshot().get(Family.ROWS, key);
+            byte[] record = scan.readRecord(key);
             List<Cell> cells = BaseRow.decodeLiveCells(record).cells();
             List<Integer> largeColumnIds = scan.getState().getLargeColumns().getColumnIds(RowKeys.getTableId(key));
             ValueLoader loader = ValueLoader.forStoredRow(scan.getSnapshot(), key);

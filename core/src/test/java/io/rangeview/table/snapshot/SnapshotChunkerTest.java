@@ -2,19 +2,26 @@ package io.rangeview.table.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangeview.request.RowOperation;
 import io.rangeview.request.WriteTimestamp;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Values;
 import io.rangeview.simulation.SimulatedStore;
 import io.rangeview.storage.Family;
 import io.rangeview.storage.WriteSet;
 import io.rangeview.table.apply.TestRange;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.ChangeLogRecord;
+import io.rangeview.table.command.Command;
+import io.rangeview.table.entry.RangeSchema;
 import io.rangeview.table.row.RowMutation;
 import io.rangeview.table.state.RangeState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SnapshotChunkerTest {
     private static final int MAX_RECORD_COUNT = 100;
@@ -54,6 +61,43 @@ final class SnapshotChunkerTest {
             assertThat(TestRange.dumpFamily(laggingStore, family))
                     .isEqualTo(TestRange.dumpFamily(range.baseStore, family));
         }
+    }
+
+    /** The snapshot is narrowed to the tables of its schema, so it lacks a record's unflushed deletion, and its tier has the old version. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsNoOldVersionOfARowOfADroppedTable(boolean isResumed) {
+        TestRange range = new TestRange();
+        RangeState laggingState = RangeState.load(range.baseStore, TestRange.KEYSPACE);
+        range.baseStore.setAutomaticFlushProbability(0);
+        var note = new RowOperation.Assignment(TestRange.NOTE, Values.encodeText("expiring"));
+        range.write(
+                WriteTimestamp.NONE,
+                new RowOperation.Upsert(List.of(Values.encodeInt(0)), false, List.of(note), List.of(), 60));
+        range.baseStore.flush();
+        range.baseStore.enableMirror();
+        // This empties the expiry index, so the drop writes no range deletion for it.
+        range.write(WriteTimestamp.NONE, TestRange.update(0, TestRange.NOTE, "permanent"));
+        range.apply(
+                Command.encodeSetSchema(TestRange.NOW_MICROS, new RangeSchema(new Schema(2, List.of(), List.of(), 3))));
+
+        long index = laggingState.getPosition().index();
+        var base = new SnapshotBase(
+                index, laggingState.getChain(), index, isResumed ? Values.encodeInt(Integer.MAX_VALUE) : null);
+        List<RowMutation> rows = new ArrayList<>();
+        try (RangeScan scan =
+                RangeScan.open(range.baseStore, TestRange.KEYSPACE).orElseThrow()) {
+            var chunker = new SnapshotChunker(scan, new SnapshotRequest(0, 0, 1, false, base), 1000, Long.MAX_VALUE);
+            SnapshotChunk chunk;
+            do {
+                chunk = chunker.readChunk();
+                assertThat(chunk.mode())
+                        .isEqualTo(isResumed ? SnapshotChunk.Mode.RESUMED : SnapshotChunk.Mode.INCREMENTAL);
+                rows.addAll(chunk.rows());
+            } while (!chunk.isLast());
+        }
+
+        assertThat(rows).hasSize(2).extracting(RowMutation::record).containsOnlyNulls();
     }
 
     @Test
