@@ -362,12 +362,14 @@ final class ClusterSimulation {
         }
         checkGarbageCollection();
         MemoryChecker.checkAccountsReturnToZero(cluster, RECOVERY_TIMEOUT);
-        // That check restores backups, which a fenced cluster refuses.
-        if (transactionClients != null && scenario != Scenario.OVERRIDE && standby == null) {
-            transactionClients.checkHistory();
-        }
         if (standby != null) {
             standby.checkRows();
+        }
+        if (transactionClients != null && scenario != Scenario.OVERRIDE) {
+            if (standby != null) {
+                standby.removeFence();
+            }
+            transactionClients.checkHistory();
         }
     }
 

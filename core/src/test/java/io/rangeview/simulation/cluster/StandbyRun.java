@@ -15,6 +15,7 @@ import io.rangeview.cluster.job.StandbyState;
 import io.rangeview.codec.ByteReader;
 import io.rangeview.request.ReadRequest;
 import io.rangeview.request.ReadResult;
+import io.rangeview.schema.ClusterMode;
 import io.rangeview.schema.KeyRange;
 import io.rangeview.schema.RowKeys;
 import io.rangeview.schema.ScalarType;
@@ -147,6 +148,17 @@ final class StandbyRun {
         if (Cargo.findTable(standby.getLatestMetadata().schema()) != null) {
             StoredTotals.checkViews(standby, nowSeconds);
         }
+    }
+
+    /** Lets later checks restore backups into the primary. It submits the metadata command, because a lift is refused after the promotion. */
+    void removeFence() {
+        waitUntil("the primary has no fence", () -> {
+            ClusterMode mode = primary.getLatestMetadata().schema().getMode();
+            if (mode.kind() == ClusterMode.Kind.FENCED) {
+                new Operator(primary).submit(new MetadataCommand.SetFence(mode.version(), false));
+            }
+            return mode.kind() == ClusterMode.Kind.PRIMARY;
+        });
     }
 
     SimulatedCluster getCluster() {
