@@ -14,6 +14,10 @@ import io.rangeview.cluster.job.Job;
 import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.StandbyState;
+import io.rangeview.runtime.ClusterClock;
+import io.rangeview.schema.Column;
+import io.rangeview.schema.Schema;
+import io.rangeview.schema.Table;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -86,19 +90,71 @@ record StepPlanner(Driver driver, StandbyState state) {
         });
     }
 
-    /** Lists the newest first. */
+    /** Lists the newest first. A promotion ignores all later series if one has discarded the standby's schema, and any other step fails. */
     private CompletableFuture<List<ArchiveSeries>> listLaterSeries(List<String> backupNames) {
         List<ArchiveSeries> laterSeries = new ArrayList<>();
+        List<String> divergentNames = new ArrayList<>();
         return driver.steps()
                 .runForEach(
-                        backupNames.reversed().stream()
-                                .filter(name -> name.compareTo(state.position().backupName()) > 0)
-                                .toList(),
+                        selectLaterNames(backupNames).reversed(),
                         1,
-                        name -> driver.listRounds(name).thenAccept(laterSeries::addFirst))
-                .thenApply(_ -> laterSeries.stream()
-                        .filter(series -> !series.rounds().isEmpty())
-                        .toList());
+                        name -> driver.listRounds(name)
+                                .thenAccept(laterSeries::addFirst)
+                                .thenCompose(_ -> hasDiscardedSchema(name))
+                                .thenApply(isDivergent -> isDivergent && divergentNames.add(name)))
+                .thenApply(_ -> {
+                    if (!divergentNames.isEmpty() && state.promotion() == null) {
+                        throw BackupException.createInvalid(
+                                driver.getOptions().location() + "/"
+                                        + Manifest.getFileName(divergentNames.getLast())
+                                        + " lacks schema changes that the standby has applied, so the primary has returned to an"
+                                        + " earlier copy of its disks. Start a new standby, or promote this one with --accept-data-loss");
+                    }
+                    return laterSeries.stream()
+                            .filter(series ->
+                                    divergentNames.isEmpty() && !series.rounds().isEmpty())
+                            .toList();
+                });
+    }
+
+    /** An emptied location numbers its backups from 1 again, so there the start times decide. */
+    private List<String> selectLaterNames(List<String> backupNames) {
+        String backupName = state.position().backupName();
+        boolean isMissing = !backupNames.contains(backupName);
+        return backupNames.stream()
+                .filter(name -> name.compareTo(backupName) > 0
+                        || (isMissing && Manifest.parseStartTime(name).isAfter(Manifest.parseStartTime(backupName))))
+                .toList();
+    }
+
+    /**
+     * Yields whether the backup follows the standby's step, and lacks its schema. The primary then uses versions and table ids again, which the
+     * standby has for other content. A damaged manifest yields false, and fails the step that needs it.
+     */
+    private CompletableFuture<Boolean> hasDiscardedSchema(String backupName) {
+        return driver.readManifest(backupName)
+                .thenApply(manifest -> manifest.timeMicros() > state.stepMicros() + 2 * ClusterClock.TOLERANCE_MICROS
+                        && !canFollowAppliedSchema(manifest.schema()))
+                .exceptionallyCompose(failure -> StandbyDriver.isInvalid(failure)
+                        ? completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private boolean canFollowAppliedSchema(Schema laterSchema) {
+        Schema appliedSchema = driver.getMetadata().schema();
+        if (laterSchema.version() == state.sourceSchemaVersion()) {
+            return laterSchema.tables().equals(appliedSchema.tables());
+        }
+        return laterSchema.version() > state.sourceSchemaVersion()
+                && laterSchema.tables().stream().allMatch(table -> {
+                    Table appliedTable = appliedSchema.findStoredTable(table.id());
+                    return appliedTable == null
+                            || listKeyColumnIds(appliedTable).equals(listKeyColumnIds(table));
+                });
+    }
+
+    private static List<Integer> listKeyColumnIds(Table table) {
+        return table.getPrimaryKey().stream().map(Column::id).toList();
     }
 
     /** Tries the ends of the rounds within {@link #MAX_STEP_MICROS}, newest first, and then those of the later rounds. */
