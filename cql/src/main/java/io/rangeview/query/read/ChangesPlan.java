@@ -52,7 +52,10 @@ public final class ChangesPlan implements Plan {
         if (streamId == ChangeStreams.NO_STREAM) {
             throw new QueryException.MissingMetadata(
                     QueryException.Kind.INVALID,
-                    table.getQualifiedName() + " has no change stream; start one with ALTER TABLE ... WITH cdc = true");
+                    table.getQualifiedName() + " has no change stream"
+                            + (schema.isStandby()
+                                    ? " on a standby; its streams begin at the promotion"
+                                    : "; start one with ALTER TABLE ... WITH cdc = true"));
         }
         checkClauses(statement);
         checkRelations(statement);
