@@ -70,6 +70,7 @@ Both final checks passed, one of them after a node was killed and restarted unde
 | A row's first use counts | After a load no row was unused. Each miss split its leaf, and the six leaves packed for that page were split by their next misses |
 | Compress a leaf's frequent rows for a miss, and expand them at their next write | 0.6 to 1.3 packed leaves for each write |
 | Inserted rows are probationary too | After a load, 58% of the reads missed instead of 24%, and it took 0.8 writes for each row to catch up |
+| The hand judges a leaf only by its own bytes | Rows above 4 KiB are in overflow pages, and took twice the capacity. This was on the main branch for an hour |
 | Unmap the read-only pages of the class data archives, which are 39 MiB of resident memory, every 20 s | 35 MiB were mapped again within 15 s on an idle node, probably because the page cache maps large folios |
 
 ## Not built

@@ -357,6 +357,7 @@ final class Evictor {
                 evictUnusedRecord(tree, leaf, index, state);
             }
         }
+        boolean hasFreedOverflowPages = tree.hasRowsReadByKey() && evictExternalRows(tree, leaf, state);
         if (tree.hasRowsReadByKey()) {
             // Without its rare rows, a leaf would be packed with frequent ones, and the next misses would split it.
             int maxUsedBytes = leaf.countUsedRecords() > 0 ? getUnpackedBytes() : 0;
@@ -375,11 +376,24 @@ final class Evictor {
         long mergeCount = tree.getMergeCount();
         packLeaf(tree, lowKey);
         if (tree.hasRowsReadByKey()) {
-            rowPolicy.recordVisit(isPacked, tree.getMergeCount() != mergeCount);
+            rowPolicy.recordVisit(isPacked, hasFreedOverflowPages || tree.getMergeCount() != mergeCount);
         }
 
         handKey = Objects.requireNonNullElse(highKey, RecordFormat.NO_BYTES);
         handTreeIndex = highKey == null ? (handTreeIndex + 1) % memory.trees().size() : handTreeIndex;
+    }
+
+    /** Evicts the rows in overflow pages that the level allows, however few bytes they take in {@code leaf}, and returns whether it had any. */
+    private boolean evictExternalRows(LeafTree tree, Leaf leaf, StoreState state) {
+        int maxUseCount = rowPolicy.getLevel().maxEvictedUseCount;
+        boolean hasEvicted = false;
+        for (int index = leaf.getRecordCount() - 1; index >= 0; index--) {
+            long tag = leaf.getTag(index);
+            if (Tags.hasFlag(tag, Tags.EXTERNAL) && Tags.getUseCount(tag) <= maxUseCount) {
+                hasEvicted |= evictUnusedRecord(tree, leaf, index, state);
+            }
+        }
+        return hasEvicted;
     }
 
     /** Moves records of the leaf at {@code lowKey} to its left neighbour if that is not full, and returns the next boundary, if any. */

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 class RowCacheTest {
     private static final int CAPACITY_BYTES = 2 << 20;
     private static final int CHECKPOINT_BYTES = 128 << 10;
-    private static final int ROW_BYTES = 400;
     private static final int WRITES_PER_TICK = 50;
 
     /** That many misses start a scan of the {@link CacheWarmer}. */
@@ -34,6 +33,7 @@ class RowCacheTest {
     private SimulatedTier tier = new SimulatedTier(tasks::add);
     private ResidentStore store = openStore(CAPACITY_BYTES, CAPACITY_BYTES);
     private boolean isCompressible = true;
+    private int rowBytes = 400;
     private long writeCount;
 
     @Test
@@ -77,6 +77,22 @@ class RowCacheTest {
         IntStream.iterate(40_000, id -> id >= 0, id -> id - 1).forEach(this::replaceRow);
 
         assertThat(countResidentRows(3000)).isGreaterThan(3000 * 2 / 3);
+    }
+
+    @Test
+    void evictsRowsInOverflowPagesAlthoughTheirLeafHasRoom() {
+        rowBytes = 40_000;
+        long maxUsedBytes = 0;
+
+        for (int step = 0; step < 2000; step++) {
+            replaceRow(step % 2 == 0 ? step / 2 % 10 : 10 + step);
+            runTicks(1);
+            maxUsedBytes = Math.max(maxUsedBytes, store.getCacheUsage().usedBytes());
+        }
+
+        assertThat(maxUsedBytes).isLessThan(CAPACITY_BYTES * 11 / 10);
+        assertThat(countResidentRows(10)).isEqualTo(10);
+        checkRows();
     }
 
     @Test
@@ -325,7 +341,7 @@ class RowCacheTest {
 
     /** Each byte of a compressible row has four random bits. */
     private byte[] createRow() {
-        byte[] row = new byte[ROW_BYTES];
+        byte[] row = new byte[rowBytes];
         random.nextBytes(row);
         for (int index = 0; index < row.length && isCompressible; index++) {
             row[index] = (byte) ('a' + (row[index] & 15));
