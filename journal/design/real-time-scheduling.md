@@ -62,6 +62,39 @@ Threads that a loop starts get the default policy. The collector keeps it too, b
 | Flushes under `SCHED_IDLE` | They are Java threads, and a starved one delays every safepoint |
 | Workers at nice 12 without privileges | It cannot be undone, and they would starve beside any other process |
 
+## Result with a million rows
+
+**100,000 writes/s within the limits are missed.** The build with this policy ran once on an idle machine with 1,000,000 rows: a load of 72 s, 45 s in a closed loop, 25 s at 80,000 writes/s, and then 195 s at 100,000.
+From 15 s into the 80,000, a switch kept the loops in real time whatever the workers' backlog. No read was wrong, and there was no final check.
+
+| Period | Writes/s | Write p99, ms | Failed requests |
+| --- | --- | --- | --- |
+| The closed loop | 57,734 | 81 | 0 |
+| 80,000 offered | 73,927 | 1,655 | 25,399 |
+| 100,000 offered, minutes 1; 2; 3 | 91,131; 99,097; 100,641 | 3,303; 404; 898 | 560,249; 14,044; 3,954 |
+| The median second of the last 40 s | 100,000 | 24 | |
+
+The loops were preempted for 1.7% of the first 143 s, and for 0.2% of the last 40. What stood in the way:
+
+- **The disk.** Syncs of over 3 ms took 15 to 30% of a log writer's time, against 0.5% with 300,000 rows. Six nodes share that disk, and had just loaded 20 GB. We did not measure which writes filled it.
+- **Background work** took 16 to 25 µs a write, against 13.
+- **A backlog feeds itself.** With seconds of requests queued, collections came 2.8 times a second instead of 0.8, and took 12 ms instead of 7.
+
+A worker's task waited for over 60 ms in up to 38 consecutive samples at 100,000 writes/s, and in at most 6 during the load. So the rule that ends real time after three such samples would also apply at that rate, and no threshold of the wait separates the two.
+
+In the last 40 s, one worker gave a p99 of 22 ms with a read p99 of 47 instead of 22. Leaders that always stay on the loop gave 18, but their windows had few slow syncs (1.9 against 30%), so that shows nothing.
+
+At 50,000 writes/s afterwards, **a median of 3 ms and a lag p99 of 10 are missed too:**
+
+| Variant | CPU | Write p50; p99 | Lag p99 |
+| --- | --- | --- | --- |
+| Unchanged | 140 | 4.7; 9 | 28 |
+| Followers wait 5 ms | 144 | 4.8; 11 | 22 |
+| Turns of 0.15 ms, syncs every 0.5, and followers never wait | 160 | 3.8; 26 | 39 |
+| No pacing | 152 | 3.8; 54 | 84 |
+
+The last two fill the loop, which probably ends its real time. Two loops on two CPUs were not run.
+
 ## Other changes
 
 | Change | By itself |
