@@ -54,6 +54,9 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
      */
     private static final long MAX_SMALL_HEAP_BYTES = 2048 * MEBIBYTE;
 
+    /** The largest rows need several contiguous arrays of 16 MiB beside the other live objects. See journal/bugs/memory/largest-rows-exhaust-small-heap.md. */
+    private static final long MIN_HEAP_LIMIT_BYTES = 216 * MEBIBYTE;
+
     /** Of an elastic heap, which then has at least a third of its initial size for the old generation. */
     private static final int MAX_YOUNG_PERCENT = 37;
 
@@ -128,7 +131,7 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         return getSharedBytes() - getHeapBytes() - getDirectBytes();
     }
 
-    /** Returns the JVM's heap limit. */
+    /** Returns the heap's share. It is the JVM's limit, unless it is below {@link #MIN_HEAP_LIMIT_BYTES}. */
     public long getMaxHeapBytes() {
         return getHeapBytes()
                 + getReassignableStoreBytes()
@@ -162,7 +165,7 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         long heapMebibytes = getMaxHeapBytes() / MEBIBYTE;
         List<String> options = new ArrayList<>(List.of(
                 "-Xms" + getMinHeapBytes() / MEBIBYTE + "m",
-                "-Xmx" + heapMebibytes + "m",
+                "-Xmx" + Math.max(heapMebibytes, MIN_HEAP_LIMIT_BYTES / MEBIBYTE) + "m",
                 "-XX:MaxDirectMemorySize=" + (getDirectBytes() + DIRECT_SLACK_BYTES) / MEBIBYTE + "m",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=15",
@@ -182,6 +185,10 @@ public record MemoryBudget(long totalBytes, long extraRowCacheBytes) {
         options.addAll(INLINING_OPTIONS);
         if (getMaxHeapBytes() <= MAX_SMALL_HEAP_BYTES) {
             options.add("-XX:G1HeapRegionSize=4m");
+        }
+        if (getMaxHeapBytes() < MIN_HEAP_LIMIT_BYTES) {
+            // The heap then exceeds its share for large objects, and not to save collections.
+            options.addAll(List.of("-XX:MaxNewSize=" + heapMebibytes * 3 / 5 + "m", "-XX:GCTimeRatio=1"));
         }
         if (getMaxHeapBytes() < MIN_EARLY_TENURING_HEAP_BYTES) {
             // The queues' survivors exceed the default tenth, and a failed evacuation ends in a full collection.

@@ -126,7 +126,7 @@ class ConfigurationFileTest {
                 .allMatch(byteCount -> byteCount >= 32 << 20);
         assertThat(budget.getHeapBytes() + budget.getDirectBytes() + budget.getStoreBytes())
                 .isLessThan(budget.totalBytes() - (128 << 20));
-        assertThat(budget.getJvmOptions()).contains("-Xmx" + (budget.getMaxHeapBytes() >> 20) + "m");
+        assertThat(budget.getJvmOptions()).contains("-Xmx" + Math.max(216, budget.getMaxHeapBytes() >> 20) + "m");
         assertThat(budget.getMallocTunables()).contains(size.equals("64g") ? "arena_max=4:" : "arena_max=1:");
     }
 
