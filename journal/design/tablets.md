@@ -214,7 +214,7 @@ The indexes and filters took 0.7% of the rows on the heap, without a bound, so 4
 A confirmed bad sector, a truncated file and a missing one are salvaged in place, like a failed checksum. Wide damage of views deletes their ranges; that of base rows takes a copy of all that is readable.
 The test of a missing file found that a store that failed to open left the other one locked, so the node exited.
 
-### A replaced node
+### Replacements and rebuilds
 
 `scripts/benchmark-restore`, three nodes of `2g` on six exclusive cores of a busy machine, eight ranges, two restores each. RocksDB had range stores, through a lower `range_store_min_size`.
 
@@ -226,6 +226,9 @@ The test of a missing file found that a store that failed to open left the other
 
 **So a replacement takes 1.7 times as long.** The profile is flat: the JIT compiler has a third, and the tier about a tenth. The rest is the protocol of rows, which RocksDB also uses for a range below 1 GiB.
 A faster tier would not close the gap. Each range store would need its own tablets, so that its descriptors commit with its state and its files can be sent. That was not built.
+
+Three nodes of `1g` rebuilt a view of 1,000,000 `small` rows three times. Tablets took 21.0, 12.3 and 12.4 s, with 35, 21 and 20 CPU seconds. RocksDB took 18.9, 11.8 and 11.6 s, with 43, 23 and 24.
+After the load, a node's views took 497 MB against 693, in another run.
 
 ## Tests
 
@@ -245,11 +248,13 @@ All of them still fail with the second design, and so do an adoption over other 
 The third design's tests fail with each of seven defects: codes that are not stored, or not reused; an unbounded index cache; an ignored limit; a salvage that skips any read error; an index that prevents the start; a short read taken as whole.
 
 In half of the simulation's seeds, real tablets serve the rows of the simulated tier, and lose power by themselves. They take no simulated time, so the seeds keep their schedules; they do not slow a simulated node either.
-`chaos --nodes 4 --seed 11` passed eight faults with tablets, among them a full disk, in one run. It damages no tablet file.
+`chaos --nodes 4 --seed 11` passed eight faults with tablets, among them a full disk, in one run. With the third design, seed 12 passed eight faults of disks and processes. It damages no tablet file.
+With the switch on, 18 of the server's 61 test classes passed, and so did `BackupIT`, `NodeLossIT` and `InterruptedBuildIT`. `ViewEqualityTest` failed with `Unavailable` at a load average of 130, and was not repeated.
+Two tests of table files and range stores stay on RocksDB. The others have not run with it. The simulation opens no narrowed snapshot of tablets, which refuse a read outside its keys, while RocksDB answers.
 
 ## Before adoption
 
 1. A quarter less CPU time than on RocksDB, in three paired runs, and the store of 30 GB.
 2. Replicas that are copied as fast as the files of range stores.
-3. Builds and restores of backups have not been timed on tablets. A build's overlapping chunks are merged like checkpoints.
+3. Restores of backups have not been timed on tablets. A damaged table file with descriptors costs the whole store: a node then copies all its views, or joins as a new one.
 4. An independent attack, all 200 power losses of real machines, and the conversion of old stores.
