@@ -92,6 +92,7 @@ Three nodes of one core at 4,000 writes/s, on reserved cores of a busy machine, 
 
 At [100,000 writes/s on six nodes](real-time-scheduling.md#options), turns of 1.3 ms saved 8% too. So the interval now reaches 1.3 ms when no CPU is idle, and on a single CPU from a busy share of 36%. Syncs are up to 3 ms apart.
 **The thresholds of a single CPU were chosen for the target of 300 µs,** and cost about 1.3 ms of the median. No work was removed.
+**300 µs are not confirmed.** The final build took 336 µs with all threads in one run beside release 0.5.0, which took 510, at medians of 9.4 and 5.0 ms. The machine was busy, and the idle one did not run it.
 
 The rounds of deferred messages in a large cluster follow the pacing too: a shard makes 1,000 such socket writes a second, and 430 when fully paced. On 60 machines those rounds took 3.9% of the loops' time at the senders. The gain, and the added view lag, were not measured.
 A condition used to wait for such a round, because its followers lacked the commit index. That now travels with the chain check: the slowest of 400 conditions on 24 otherwise idle simulated nodes takes 3.4 ms instead of 6.6.
