@@ -53,6 +53,7 @@ describes today's.
 - [Aggregate views](design/aggregate-views.md)
 - [Subscriptions to a view partition](design/subscriptions.md)
 - [A trial of aggregate views and nullable clustering columns](design/view-features-trial.md)
+- [A trial of subscriptions and view builds](design/subscriptions-trial.md)
 - [A paged read lost or repeated a row that stayed in its view partition](design/paged-view-reads.md)
 - [Restarts of a view read](design/read-restarts.md)
 - [One snapshot for each page of a view partition](design/page-snapshots.md)

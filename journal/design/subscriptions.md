@@ -108,7 +108,7 @@ scripts/benchmark --server-cpus 0-11 --client-cpus 12-31 --profile small --rows 
 
 No run had an error, a violation or a second reset, in 640,000 to 780,000 queries. **The target of 100 ms is missed in two of the three runs, and writes are slower beside the subscribers.** The CPU figures understate their cost:
 the phase without them came earlier, and its lag probes were reads. In the first 5 s after the scans, the write p99 was 194 to 685 ms. The cause of the tail is unknown, because these runs were not profiled.
-The suspects are compilation, since the subscribers had run for only 10 s, and the collection of the watches' entries. On shared cores, the watches' hook after a view write had 4% of the samples, their reads 3%, and the poller 2%.
+The suspects were compilation, since the subscribers had run for only 10 s, and the collection of the watches' entries, which [a trial](subscriptions-trial.md#the-cost-of-many-subscribers) has since removed. On shared cores, the watches' hook after a view write had 4% of the samples, their reads 3%, and the poller 2%.
 
 An earlier run, on cores that other processes shared at a load average of 30 to 50, so the latencies are no benchmark. Three nodes of 2 GiB, one client with the Java driver, on one machine.
 
