@@ -92,3 +92,38 @@ The deferred seal widens the time in which damage looks like a torn write. A pro
 | After 200 ms with an empty sync request every 5 ms | 10 of 10 |
 
 So the 20 ms counted from the last request, not from the last frame. That is fixed, as is a second cause: a frame got no seal if an empty request arrived during its sync. `DirectLogRecoveryTest` covers both. A loss needs a kill and damage of that frame. The lower sync count should then reveal it, which the probe did not test.
+
+## From 443b6f5a to fbe62359
+
+A third independent model reviewer read the diff of every existing test and checker in that range, and the later edits of four tests that are new in it. It ran nothing.
+No recording of versions 6 and 7 and no stored-data fixture has changed.
+
+| Weaker test | Change | Verdict |
+| --- | --- | --- |
+| `ViewStoreSalvageTest` | Expects a quarter of the store for each range of the damaged file, instead of one quarter | The reason is valid, as compactions join files, and the tolerance is equal. **But for a file with all four ranges it accepts a copy of everything.** It should require a file with fewer |
+| `ConfigurationFileTest` | Expects `-Xmx` of at least 216 MiB | Follows the product. Its bound on the sum of the shares does not cover those 48 MiB of a `512m` node, with which the sum would fail |
+| `RowCacheTest`, one pass over other rows | The pass overwrites rows instead of inserting them | Follows the product: a load now displaces the hot rows. No test bounds that |
+| `RowCacheTest`, added memory | Two passes instead of one | Changed to pass after a change of the product, which may now evict during the first. It costs only speed |
+| `TokenRangeScanTest` | Another client, or a repeated range after a move, no longer must read the current rows | Intended: they share a cut, within `max_staleness`. The former expected failure passes with stricter assertions. Another order of the same ranges still fails |
+| `MovingRowPagingTest` | Its query with `LIMIT` selects the whole ring | The former query is tested for its rows, but not for an expired cut with a crossing, or for the release of snapshots |
+| `SimulatedStore` | Hides deferred rows. Its mirror gets them as plain writes, and checks no read of the store meanwhile | Stricter for the view protocol, weaker for the memory layer. **No simulation runs `DeferredRows` or `MergedCheckpoint`**, and `ResidentModelTest` defers no row. `DeferredRowsTest` covers them |
+
+**Following an intended behaviour, and as strict:** `TurnPacerTest` (exact values; a new row covers the former busy share of 1), `CostSchedulerTest` (bounds of ±8% and ±7% of the share, as before),
+`PartitionWatchTest` and `SubscriptionIT` (supported cases), `StandbyTest` (a mismatch now causes a reload), `Clients` (a fence's errors, only while fenced) and `ClusterHealth` (a standby's job never ends).
+
+**As strict or stricter:**
+
+- `SliceDigestChecker` also compares the digests in memory. `SendOrderChecker`, `SurvivorChecker` and `ExpiryClients` have further checks, and runs with a standby check the transactions' history again.
+- `TabletStoreTest` damages bytes whatever their value, and requires a salvage in place. `RestoreCommandTest` keeps its former assertions.
+- `DriftedSurvivorRecoveryTest` fills the log through another range, with the same writes and assertions, and adds two restarts.
+- `ResidentModelTest`, `TabletCrashTest` and `SimulatedTablets` draw more cases, so their fixed seeds run other schedules under the same checks.
+
+### Five changes of the product
+
+| Change | Result of reading |
+| --- | --- |
+| Bulk restore | **One loss:** [a majority without the rows skips their seal](../bugs/backup/majority-skips-applied-seal.md). Before version 8 is active, no seal or load record is written, and the checkpoint's new fields are empty |
+| Deferred build rows | None. A group with hidden rows is never merged or complete, the collector of hidden rows needs an open gate, and a cleared group defers only after a flush |
+| One seek for absent rows | None. Memory decides only whether the store is asked by a seek or by key, and the batch's own mutations are consulted first |
+| Shared view reads | None. The members are fixed before the gate is checked and the snapshot is opened, and the latest arrival decides |
+| Both witnesses deferred | None. It changes when entries are sent, and neither the commit rule nor a message |

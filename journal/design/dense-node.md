@@ -14,7 +14,7 @@ The window is deliberate, so a loader of large batches needs several connections
 ## Measurements
 
 **A node as large as its disk was not measured,** because the run on the idle machine failed for a bug in the script, which is fixed. On a busy machine, a load of 75 million
-rows into a `5g` node was ended at our disk quota, after 66 million rows in 855 s. It slowed at times to 50,000 rows/s, and never stalled. Near its end,
+rows into a `5g` node was ended for lack of disk space, after 66 million rows in 855 s. It slowed at times to 50,000 rows/s, and never stalled. Near its end,
 [row loads](row-loads.md) took half of the CPU time, to find each new row of a batch absent. That is not fixed.
 
 `scripts/benchmark-dense-node --partition-rows 128 --payload-bytes 50`, one `2g` node on six cores of a busy machine, 16 ranges, one run each. The page cache was not limited.
