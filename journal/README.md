@@ -191,6 +191,7 @@ describes today's.
 
 - [Backup and restore](design/backup.md)
 - [A standby cluster](design/standby.md)
+- [A trial of the standby and of bulk restores](design/standby-trial.md)
 - [Point-in-time restore](design/point-in-time-restore.md)
 - [Undoing DROP and TRUNCATE](design/undrop.md)
 - [Import and export](design/import-export.md)
