@@ -568,7 +568,10 @@ final class Leaf extends LeafLatch {
         int capacity = size + spareBytes;
         int offset;
         if (size <= holeBytes) {
-            capacity = holeBytes - size <= MAX_SPARE_BYTES ? holeBytes : Math.min(capacity, holeBytes);
+            // Any two records must fit a page, because a leaf of one record cannot be split.
+            boolean takesWholeHole = holeBytes - size <= MAX_SPARE_BYTES
+                    && SLOT_BYTES + holeBytes <= tree.getPool().getPageBytes() / 2;
+            capacity = takesWholeHole ? holeBytes : Math.min(capacity, holeBytes);
             holeBytes = (char) (holeBytes - capacity);
             offset = holeOffset + holeBytes;
         } else {
