@@ -106,7 +106,7 @@ No recording of versions 6 and 7 and no stored-data fixture has changed.
 | `RowCacheTest`, added memory | Two passes instead of one | Changed to pass after a change of the product, which may now evict during the first. It costs only speed |
 | `TokenRangeScanTest` | Another client, or a repeated range after a move, no longer must read the current rows | Intended: they share a cut, within `max_staleness`. The former expected failure passes with stricter assertions. Another order of the same ranges still fails |
 | `MovingRowPagingTest` | Its query with `LIMIT` selects the whole ring | The former query is tested for its rows, but not for an expired cut with a crossing, or for the release of snapshots |
-| `SimulatedStore` | Hides deferred rows. Its mirror gets them as plain writes, and checks no read of the store meanwhile | Stricter for the view protocol, weaker for the memory layer. **No simulation runs `DeferredRows` or `MergedCheckpoint`**, and `ResidentModelTest` defers no row. `DeferredRowsTest` covers them |
+| `SimulatedStore` | Hides deferred rows. Its mirror gets them as plain writes, and checks no read of the store meanwhile | Stricter for the view protocol, weaker for the memory layer. **No simulation runs `DeferredRows` or `MergedCheckpoint`**. `DeferredRowsTest` covers them, and since this review `ResidentModelTest` too |
 
 **Following an intended behaviour, and as strict:** `TurnPacerTest` (exact values; a new row covers the former busy share of 1), `CostSchedulerTest` (bounds of ±8% and ±7% of the share, as before),
 `PartitionWatchTest` and `SubscriptionIT` (supported cases), `StandbyTest` (a mismatch now causes a reload), `Clients` (a fence's errors, only while fenced) and `ClusterHealth` (a standby's job never ends).
@@ -122,7 +122,7 @@ No recording of versions 6 and 7 and no stored-data fixture has changed.
 
 | Change | Result of reading |
 | --- | --- |
-| Bulk restore | **One loss:** [a majority without the rows skips their seal](../bugs/backup/majority-skips-applied-seal.md). Before version 8 is active, no seal or load record is written, and the checkpoint's new fields are empty |
+| Bulk restore | **One loss, since fixed:** [a majority without the rows skips their seal](../bugs/backup/majority-skips-applied-seal.md). Before version 8 is active, no seal or load record is written, and the checkpoint's new fields are empty |
 | Deferred build rows | None. A group with hidden rows is never merged or complete, the collector of hidden rows needs an open gate, and a cleared group defers only after a flush |
 | One seek for absent rows | None. Memory decides only whether the store is asked by a seek or by key, and the batch's own mutations are consulted first |
 | Shared view reads | None. The members are fixed before the gate is checked and the snapshot is opened, and the latest arrival decides |

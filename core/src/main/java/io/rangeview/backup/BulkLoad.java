@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Fills staged tables from a backup {@linkplain io.rangeview.table.load past the logs}. For each range, every reachable replica loads the rows,
  * and a seal follows once a majority has them. Repeating it does no harm, and skips what the replicas have finished.
  *
- * <p>A range is finished only when a majority of its replicas has applied the seal, because a majority without the rows would skip that entry. A range without rows needs no seal.
+ * <p>A range is finished only when a majority of its replicas has applied the seal, so that its rows survive the loss of a minority. A range without rows needs no seal.
  */
 public final class BulkLoad {
     /** Each replica reads all of the source range that contains its own. */

@@ -54,8 +54,13 @@ public final class SimulatedDisk {
 
     /** Returns an independent disk with the same node id, holding what a power loss now would leave. */
     public SimulatedDisk copy() {
+        return copyWithBaseStoreOf(this);
+    }
+
+    /** As {@link #copy}, but takes the base store from {@code otherDisk}. */
+    public SimulatedDisk copyWithBaseStoreOf(SimulatedDisk otherDisk) {
         SimulatedDisk copy =
-                new SimulatedDisk(simulator, nodeId, baseStore.copy(), viewStore.copy(), logDirectory.copy());
+                new SimulatedDisk(simulator, nodeId, otherDisk.baseStore.copy(), viewStore.copy(), logDirectory.copy());
         byte[] metadata = metadataFile.read();
         if (metadata != null) {
             copy.metadataFile.write(metadata);

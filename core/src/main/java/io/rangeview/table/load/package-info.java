@@ -10,6 +10,7 @@
  * <ol>
  *   <li>No row counts before its seal: scrubs, snapshots and backups skip unsealed tables ({@code RangeState#listDigestedTableIds}).
  *   <li>A replica applies a seal only if it has stored those rows. Any other takes a full snapshot ({@code StoredLoads#checkSeal}).
+ *   <li>A seal is skipped only if all replicas have failed at it. Until then, those without its rows wait ({@code ApplyFailures}).
  *   <li>No load writes after a load of the same tables has finished, and so none after their seal ({@code ReplicaLoads}).
  *   <li>No incremental snapshot and no archive spans a seal, because the change log does not name its rows ({@code SnapshotChunker},
  *       {@code RowRestorer}). An incremental backup finds them by the digests.

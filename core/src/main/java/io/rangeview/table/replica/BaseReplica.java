@@ -3,6 +3,7 @@ package io.rangeview.table.replica;
 import io.rangeview.codec.DecodingException;
 import io.rangeview.raft.AppliedPosition;
 import io.rangeview.raft.Entry;
+import io.rangeview.raft.EntryType;
 import io.rangeview.replication.RaftGroup;
 import io.rangeview.request.Reply;
 import io.rangeview.request.RequestException;
@@ -95,6 +96,7 @@ public final class BaseReplica {
     private boolean hasSkippedDeleteStep;
     private volatile long failedIndex;
     private volatile boolean lacksSealedRows;
+    private volatile boolean hasFailedAtSeal;
     private @Nullable ReplicaLoads loads;
 
     /** The last {@link MissedUpdates} candidate that the store may hold. */
@@ -594,6 +596,11 @@ public final class BaseReplica {
         return failedIndex;
     }
 
+    /** Returns whether the entry at {@link #getFailedIndex} is a seal, whatever the cause of its failure. */
+    boolean hasFailedAtSeal() {
+        return hasFailedAtSeal;
+    }
+
     /** Returns whether a step of expiry or of a sweep is likely to fail, and so to close this replica again. */
     boolean isCleanupSuspended() {
         return isDamaged() || hasSkippedCleanup;
@@ -719,6 +726,7 @@ public final class BaseReplica {
         } catch (DriftException | DecodingException failure) {
             failedIndex = state.getPosition().index() + 1;
             lacksSealedRows = failure instanceof MissingLoadException;
+            hasFailedAtSeal = entries.stream().anyMatch(entry -> entry.index() == failedIndex && isSeal(entry));
             throw failure;
         }
     }
@@ -801,6 +809,16 @@ public final class BaseReplica {
         hasSkippedCleanup = command instanceof Command.ExpireRows || command instanceof Command.ContinueSweep;
         hasSkippedDeleteStep = command instanceof Command.ContinueDelete;
         return command instanceof Command.SetSchema ? entry : ApplyFailures.removeCommand(entry);
+    }
+
+    private static boolean isSeal(Entry entry) {
+        try {
+            return entry.type() == EntryType.COMMAND
+                    && Command.findWrite(entry.payload()) instanceof Command.SealTables;
+        } catch (DecodingException _) {
+            // No replica can have applied an entry that cannot be decoded.
+            return false;
+        }
     }
 
     private static int getHistorySlot(long index) {

@@ -334,17 +334,17 @@ public final class RangeMember implements StateMachine {
         requestViewRebuild();
         BaseReplica driftedReplica = requireNonNull(replica);
         if (driftedReplica.getFailedIndex() != 0) {
-            applyFailures.recordFailure(getNodeId(), driftedReplica.getFailedIndex());
+            recordApplyFailure(driftedReplica);
         }
         setSuspect(true, driftedReplica.getPosition());
         startRestoring(driftedReplica.getPosition(), null, true);
     }
 
-    /** Replaces the rows without a report of drift. If no replica has the sealed rows, {@link ApplyFailures} makes all skip the seal. */
+    /** Replaces the rows without a report of drift. {@link ApplyFailures} skips the seal only if every replica has failed at it. */
     void handleMissingLoad(String cause) {
         LOGGER.info("Range {}: this replica needs a full snapshot, because {}", keyspace.range(), cause);
         BaseReplica closingReplica = requireNonNull(replica);
-        applyFailures.recordFailure(getNodeId(), closingReplica.getFailedIndex());
+        recordApplyFailure(closingReplica);
         handleSnapshotRequired(closingReplica.getFailedIndex());
         fallbackPosition = closingReplica.getPosition();
     }
@@ -374,6 +374,12 @@ public final class RangeMember implements StateMachine {
             reviewSuspectReplica(replica);
         } else if (receiver != null && fallbackPosition != null) {
             announceApplyFailure(fallbackPosition);
+            boolean hasRunSelfCheck = sourceTimeoutNanos > MIN_SOURCE_TIMEOUT_NANOS;
+            if (hasRunSelfCheck
+                    && applyFailures.hasFailedSealAfter(fallbackPosition.index())
+                    && receiver.hasFailedFor(0)) {
+                group.reportWait(WaitCause.DAMAGED_ROWS, List.of(getNodeId()));
+            }
             if (receiver.hasFailedFor(selectSourceTimeoutNanos())) {
                 receiver.close();
                 startSelfCheck(fallbackPosition);
@@ -484,6 +490,13 @@ public final class RangeMember implements StateMachine {
         boolean isSnapshotPreferred =
                 !isSuspect && getReplicaIds().stream().allMatch(environment.transport()::isReachable);
         return isSnapshotPreferred ? MAX_SOURCE_TIMEOUT_NANOS : sourceTimeoutNanos;
+    }
+
+    private void recordApplyFailure(BaseReplica failedReplica) {
+        applyFailures.recordFailure(getNodeId(), failedReplica.getFailedIndex());
+        if (failedReplica.hasFailedAtSeal()) {
+            applyFailures.recordSealFailure(failedReplica.getFailedIndex());
+        }
     }
 
     private void announceApplyFailure(AppliedPosition position) {

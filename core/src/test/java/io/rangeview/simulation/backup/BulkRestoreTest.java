@@ -18,18 +18,25 @@ import io.rangeview.cluster.job.JobKind;
 import io.rangeview.cluster.job.JobSpecification;
 import io.rangeview.cluster.job.JobState;
 import io.rangeview.metrics.Counters.Counter;
+import io.rangeview.node.NodeStatus;
+import io.rangeview.request.ReadResult;
 import io.rangeview.schema.StagedTables;
 import io.rangeview.schema.Table;
+import io.rangeview.simulation.SimulatedDisk;
+import io.rangeview.simulation.SimulatedNetwork;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.cluster.StoredRows;
+import io.rangeview.simulation.model.Shipments;
 import io.rangeview.table.changelog.ChangeLog;
 import io.rangeview.table.changelog.RangeKeyspace;
 import io.rangeview.table.load.StoredLoads;
 import io.rangeview.table.state.RangeState;
+import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +48,9 @@ final class BulkRestoreTest {
     private static final int ROW_COUNT = 200;
     private static final int MANIFEST_BYTES = 3000;
     private static final Duration STORAGE_LATENCY = Duration.ofMillis(300);
+
+    /** Several times the longest wait for a snapshot source, after which a replica decides whether to skip an entry. */
+    private static final Duration SKIP_TIMEOUT = Duration.ofMinutes(3);
 
     @ParameterizedTest
     @CsvSource({"4, 8, true", "1, 8, true", "16, 8, true", "32, 8, false", "4, 7, false"})
@@ -82,6 +92,64 @@ final class BulkRestoreTest {
         cluster.getMachine(2).start();
 
         assertCopyIsExact(cluster);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "1, true"})
+    void majorityWithoutLoadedRowsWaitsForReplicaThatAppliedTheSeal(long seed, boolean isWholeDiskOld) {
+        ShipmentCluster cluster = createBackedUpCluster(seed, 3, 1);
+        Machine revertedMachine = cluster.getMachine(1);
+        Machine absentMachine = cluster.getMachine(2);
+        SimulatedNetwork network = cluster.getCluster().getNetwork();
+        SimulatedDisk oldDisk = copyFlushedDisk(revertedMachine);
+        absentMachine.crash();
+        completeJob(cluster, JobKind.RESTORE, TABLE_COPY);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        network.setFilter((_, _, channel, _) -> channel == Channel.SNAPSHOT);
+        absentMachine.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        if (isWholeDiskOld) {
+            revertedMachine.replaceDisk(oldDisk);
+        } else {
+            revertBaseStore(revertedMachine, oldDisk);
+        }
+        revertedMachine.start();
+        cluster.runFor(Duration.ofSeconds(15));
+        Table table = getMetadata(cluster).schema().findTable(Shipments.KEYSPACE, "copy");
+        assertThat(cluster.getMachines())
+                .extracting(machine -> cluster.listStoredRows(machine, table).size())
+                .containsExactly(ROW_COUNT, 0, 0);
+
+        network.isolate(cluster.getMachine(0).getAddress());
+        cluster.runFor(SKIP_TIMEOUT);
+        CompletableFuture<ReadResult> read = cluster.startRead(absentMachine, table, 0, false);
+        cluster.waitUntil("the read ends", read::isDone);
+        NodeStatus status = cluster.getStatus(absentMachine);
+        network.setFilter((_, _, _, _) -> false);
+        network.healPartitions();
+
+        assertCopyIsExact(cluster);
+        assertThat(read).isCompletedExceptionally();
+        assertThat(status.quorums()).anyMatch(quorum -> quorum.groupId() == 0 && quorum.waitCause() != null);
+    }
+
+    @Test
+    void rangeSkipsSealThatAllReplicasFailToApply() {
+        ShipmentCluster cluster = createBackedUpCluster(1, 3, 1);
+        List<Machine> machines = cluster.getMachines();
+        List<SimulatedDisk> oldDisks =
+                machines.stream().map(BulkRestoreTest::copyFlushedDisk).toList();
+        completeJob(cluster, JobKind.RESTORE, TABLE_COPY);
+        for (int index = 0; index < machines.size(); index++) {
+            revertBaseStore(machines.get(index), oldDisks.get(index));
+        }
+
+        machines.forEach(Machine::start);
+        cluster.runFor(SKIP_TIMEOUT);
+
+        cluster.writeRows(cluster.getMachine(0), ROW_COUNT + 1, 2, MANIFEST_BYTES);
+        assertThat(describeRows(cluster, "shipments")).hasSize(ROW_COUNT + 1);
     }
 
     @Test
@@ -148,6 +216,18 @@ final class BulkRestoreTest {
 
         assertThat(awaitJob(cluster, jobId).failure()).isNull();
         assertCopyIsExact(cluster);
+    }
+
+    private static SimulatedDisk copyFlushedDisk(Machine machine) {
+        machine.getDisk().getBaseStore().flush();
+        return machine.getDisk().copy();
+    }
+
+    /** Crashes {@code machine}. It keeps its log, so no peer detects an old disk. */
+    private static void revertBaseStore(Machine machine, SimulatedDisk oldDisk) {
+        machine.crash();
+        machine.replaceDisk(machine.getDisk().copyWithBaseStoreOf(oldDisk));
+        machine.setOldDiskDetectionRequired(false);
     }
 
     private static LongStream listSeeds() {
