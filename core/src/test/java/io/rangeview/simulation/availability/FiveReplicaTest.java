@@ -7,14 +7,17 @@ import static io.rangeview.simulation.cluster.ShipmentCluster.DRIVER_VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangeview.cluster.ClusterIdentity;
+import io.rangeview.cluster.DiskUsage;
 import io.rangeview.cluster.ReplicaLayout;
 import io.rangeview.metrics.Counters.Counter;
 import io.rangeview.node.NodeOptions;
 import io.rangeview.request.ReadResult;
+import io.rangeview.request.RowOperation;
 import io.rangeview.simulation.cluster.Machine;
 import io.rangeview.simulation.cluster.ShipmentCluster;
 import io.rangeview.simulation.model.ModelRow;
 import io.rangeview.simulation.model.Shipments;
+import io.rangeview.testing.ExpectedFailure;
 import io.rangeview.transport.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +75,23 @@ final class FiveReplicaTest {
 
         cluster.waitUntilHealthy();
         cluster.assertConvergence(ROW_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "[write without the dead replicas]")
+    void continuesAfterTwoReplicasDieBesideAFullDiskThatGetsSpace() {
+        killTwoReplicasBesideFullDisk();
+
+        assertThat(tryWrite()).as("write without the dead replicas").isTrue();
+    }
+
+    @Test
+    void continuesWhenBothReplicasThatDiedBesideAFullDiskReturn() {
+        killTwoReplicasBesideFullDisk();
+        replicas.subList(0, 2).forEach(Machine::start);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(tryWrite()).isTrue();
     }
 
     @ParameterizedTest
@@ -136,6 +156,34 @@ final class FiveReplicaTest {
         replicas.subList(3, 5).forEach(Machine::start);
 
         assertReplaced(replicas.subList(0, 2));
+    }
+
+    /** A replica restarts on a full disk, so it cannot catch up, and stays excluded. It has space again after the two deaths. */
+    private void killTwoReplicasBesideFullDisk() {
+        Machine fullReplica = replicas.get(4);
+        fullReplica.setFreeDiskBytes(() -> 0);
+        fullReplica.crash();
+        cluster.writeRows(replicas.get(2), ROW_COUNT, 2, 10);
+        cluster.runFor(Duration.ofSeconds(6));
+        // It gets no entry before it has measured its free space.
+        long fullId = fullReplica.getDisk().getNodeId();
+        cluster.getCluster().getNetwork().setFilter((_, receiverId, _, _) -> receiverId == fullId);
+        fullReplica.start();
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.getCluster().getNetwork().setFilter((_, _, _, _) -> false);
+        for (int driver = 3; driver < 18; driver++) {
+            cluster.writeRows(replicas.get(2), ROW_COUNT, driver, 10);
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        replicas.subList(0, 2).forEach(replica -> replica.getProcess().kill());
+        cluster.runFor(Duration.ofSeconds(2));
+        fullReplica.setDiskUsage(DiskUsage.UNLIMITED);
+        cluster.runFor(Duration.ofSeconds(30));
+    }
+
+    private boolean tryWrite() {
+        return isSuccessful(
+                cluster, cluster.startWrite(replicas.get(2), 1, List.of(new RowOperation.DeleteRow(List.of()))));
     }
 
     private void missUpdate(List<Machine> driftedReplicas) {
