@@ -51,7 +51,7 @@ final class Epochs {
         this.health = health;
         this.state = new StoreState(
                 tierEpoch + 1,
-                PinList.EMPTY,
+                PinList.createEmpty(),
                 new FlushPeriod(1, tierEpoch, new AtomicLong()),
                 new TierState(tierEpoch, Long.MIN_VALUE, List.of(), List.of()));
     }

@@ -10,8 +10,6 @@ import java.util.RandomAccess;
  * the array of the older pins, and copy only the newest ones.
  */
 final class PinList extends AbstractList<Pin> implements RandomAccess {
-    static final PinList EMPTY = new PinList(new Pin[0], new Pin[0]);
-
     private static final int MAX_NEW_PIN_COUNT = 64;
 
     private final Pin[] oldPins;
@@ -20,6 +18,10 @@ final class PinList extends AbstractList<Pin> implements RandomAccess {
     private PinList(Pin[] oldPins, Pin[] newPins) {
         this.oldPins = oldPins;
         this.newPins = newPins;
+    }
+
+    static PinList createEmpty() {
+        return new PinList(new Pin[0], new Pin[0]);
     }
 
     @Override

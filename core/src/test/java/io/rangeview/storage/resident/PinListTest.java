@@ -19,7 +19,7 @@ class PinListTest {
     void matchesAListWhileItGrowsAndShrinks() {
         var random = new SplittableRandom(1);
         List<Pin> expectedPins = new ArrayList<>();
-        PinList pins = PinList.EMPTY;
+        PinList pins = PinList.createEmpty();
         for (int epoch = 1; epoch <= 4000; epoch++) {
             PinList previousPins = pins;
             List<Pin> previousExpectedPins = List.copyOf(expectedPins);
@@ -42,7 +42,7 @@ class PinListTest {
 
     @Test
     void shortSnapshotDoesNotCopyTheRetainedPins() {
-        PinList pins = PinList.EMPTY;
+        PinList pins = PinList.createEmpty();
         for (int epoch = 0; epoch < 10_000; epoch++) {
             pins = pins.withPin(createPin(epoch));
         }
