@@ -107,6 +107,7 @@ describes today's.
 - [The resident store as the only memory layer](design/resident-store-default.md)
 - [Which base rows stay in memory](design/row-replacement.md)
 - [A second trial of the resident store on real processes](design/resident-store-second-trial.md)
+- [A trial of the upgrade, tablets and scans by token ranges](design/upgrade-tablets-scans-trial.md)
 - [Blob files](design/blob-files.md)
 - [Queued reads of blocks](design/block-reads.md)
 - [The disk tier below the memory layer](design/disk-tiers.md)
