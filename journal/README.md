@@ -163,6 +163,7 @@ describes today's.
 - [The first stage of the new data path against 0.5.0](design/data-path-stage-1.md)
 - [Why the cheaper editor saved no CPU time](design/data-path-stage-1-profile.md)
 - [The second stage of the new data path against 0.5.0](design/data-path-stage-2.md)
+- [The third stage of the new data path against 0.5.0](design/data-path-stage-3.md)
 - [The baseline](design/baseline.md)
 - [Speed of the write path](design/speed.md)
 - [The write figures before release 0.1.0](design/speed-before-0.1.0.md)
